@@ -19,7 +19,10 @@ import (
 // oldPort is the first of each cluster in testdata, whose members' folders hold their addresses.
 const oldPort = 30860
 
-var releases = []string{"0.2.0", "0.3.0", "0.4.0", "0.5.0"}
+var releases = []string{"0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"}
+
+// releasesWithFeed have an archive, a cursor, a moved range and the guilds' keys in their data too.
+var releasesWithFeed = releases[4:]
 
 // unpack returns a folder with what testdata/cluster.sh has made with a release.
 func unpack(s shell, release string) string {
@@ -56,6 +59,25 @@ func checkOldIDs(s shell) {
 	}
 }
 
+// checkOldGift repeats a commit over two partitions, which was the nth of its kind.
+func checkOldGift(s shell, id string, n int) {
+	file := filepath.Join(s.TempDir(), "gift.json")
+	s.must(os.WriteFile(file, []byte(`{"partition": "guild-1", "ops": [{"key": "sent", "add": 1}, {"partition": "guild-2", "key": "got", "add": 1}]}`), 0o600))
+	if got, want := s.ok("txn", file, "--id", id), fmt.Sprintf(`["%d","%d"]`, n, n); !strings.Contains(got, want) || !strings.Contains(got, "replay") {
+		s.Errorf("the repeat of %s gives %s", id, got)
+	}
+	s.prints("1\n", "add", "guild-1", "rewards", "1", "--id", "reward", "--keep-id", "500000h")
+}
+
+// exportedKeys returns the lines of keys in the export that the release made just after its backup.
+func exportedKeys(s shell, dir string) []string {
+	export, err := os.ReadFile(filepath.Join(dir, "backup.jsonl"))
+	s.must(err)
+	return slices.DeleteFunc(sortedLines(string(export)), func(line string) bool {
+		return strings.Contains(line, `"partition":`) && !strings.Contains(line, `"key":`)
+	})
+}
+
 func sortedLines(text string) []string { return slices.Sorted(strings.Lines(text)) }
 
 func TestAKilledClusterOfEachReleaseOpensWhole(t *testing.T) {
@@ -64,11 +86,31 @@ func TestAKilledClusterOfEachReleaseOpensWhole(t *testing.T) {
 	}
 }
 
+var afterLateGift = strings.NewReplacer(`"sent","counter":"1"`, `"sent","counter":"2"`, `"got","counter":"1"`, `"got","counter":"2"`)
+
+// checkOldCursor goes on from a cursor that the release gave before its first write.
+func checkOldCursor(s shell, data string) {
+	cursor, err := os.ReadFile(filepath.Join(data, "cursor"))
+	s.must(err)
+	file := filepath.Join(s.TempDir(), "cursor")
+	s.must(os.WriteFile(file, cursor, 0o600))
+	got := slices.Collect(strings.Lines(s.ok("changes", "guild-2", "--cursor-file", file)))
+	if len(got) != 2 || !strings.Contains(got[0], `"gift"`) || !strings.Contains(got[1], `"late-gift"`) {
+		s.Errorf("the feed has %q", got)
+	}
+}
+
 func openKilledCluster(t *testing.T, release string) {
 	awaitOldPorts(t)
 	s := newShell(t, launch.Loopback(oldPort))
-	dir := filepath.Join(unpack(s, release), "cluster")
+	data, withFeed := unpack(s, release), slices.Contains(releasesWithFeed, release)
+	dir := filepath.Join(data, "cluster")
 	var want strings.Builder
+	for _, line := range exportedKeys(s, data) {
+		if strings.Contains(line, "guild-") {
+			want.WriteString(afterLateGift.Replace(line))
+		}
+	}
 	for realm, gold := range []int{112, 105, 105, 105, 105, 105} {
 		name := fmt.Sprint("realm-", realm+1)
 		fmt.Fprintf(&want, `{"partition":%q,"key":"ann/save","value":"%30000s"}`+"\n", name, name+" ann")
@@ -81,6 +123,11 @@ func openKilledCluster(t *testing.T, release string) {
 		up.await("ready")
 		checkOldIDs(s)
 		s.prints("105\n", "add", "realm-2", "gold", "100", "--id", "late-order")
+		if withFeed {
+			checkOldGift(s, "gift", 1)
+			checkOldGift(s, "late-gift", 2)
+			checkOldCursor(s, data)
+		}
 		if got := sortedLines(s.export()); !slices.Equal(got, sortedLines(want.String())) {
 			t.Fatalf("the keys are %.70q", got)
 		}
@@ -94,18 +141,25 @@ func openKilledCluster(t *testing.T, release string) {
 
 func TestABackupOfEachReleaseRestores(t *testing.T) {
 	for _, release := range releases {
-		t.Run(release, func(t *testing.T) { restoreOldBackup(t, release) })
+		t.Run(release, func(t *testing.T) { restoreOld(t, release, "backup") })
 	}
 }
 
-func restoreOldBackup(t *testing.T, release string) {
+func TestAnArchiveOfEachReleaseRestores(t *testing.T) {
+	for _, release := range releasesWithFeed {
+		t.Run(release, func(t *testing.T) { restoreOld(t, release, "archive") })
+	}
+}
+
+func restoreOld(t *testing.T, release, folder string) {
 	_, s := smallCluster(t, 3)
 	dir := unpack(s, release)
-	want, err := os.ReadFile(filepath.Join(dir, "backup.jsonl"))
-	s.must(err)
-	s.ok("restore", filepath.Join(dir, "backup"))
+	s.ok("restore", filepath.Join(dir, folder))
 	checkOldIDs(s)
-	if got := sortedLines(s.export()); !slices.Equal(got, sortedLines(string(want))) {
+	if slices.Contains(releasesWithFeed, release) {
+		checkOldGift(s, "gift", 1)
+	}
+	if got := sortedLines(s.export()); !slices.Equal(got, exportedKeys(s, dir)) {
 		t.Fatalf("the keys are %.70q", got)
 	}
 	// The export of that release imports, and differs in no key.
