@@ -280,7 +280,7 @@ func (t *ticket) grow(n, size int) error {
 }
 
 func (t *ticket) written(result catena.Result, err error) {
-	if r := CommitResponse(result, err); err == nil {
+	if r := CommitResponse(result, t.exchange.claim.doubt(err)); err == nil {
 		t.applied.Applied, t.answer.Result = r, &t.applied
 	} else {
 		t.fail(&api.CallFailure{Outcome: r.Outcome, Reason: r.Reason, Op: r.Op, Message: r.Message, Replay: r.Replay, BeginAtMs: r.BeginAtMs})

@@ -62,7 +62,8 @@ func plainFailures(procedure string, next http.Handler) http.Handler {
 			return
 		}
 		// Failing to ask must not read as "the write did not happen".
-		inDoubt := claimOf(r.Context()).called || procedure == api.CatenaResolveProcedure
+		c, mayWrite := claimOf(r.Context()), procedure == api.CatenaCommitProcedure || procedure == api.CatenaBatchProcedure
+		inDoubt := c.called || procedure == api.CatenaResolveProcedure || c.proxied && mayWrite
 		status, body, err := unpack(held.body.Bytes(), inDoubt)
 		if err != nil {
 			// Connect refuses a content type that it does not know with no body.

@@ -1,25 +1,85 @@
 package gateway
 
 import (
-	"bytes"
-	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 
-	"example.com/catena/internal/base/knownbug"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"example.com/catena/api"
 )
 
+const (
+	proxiedWrite = `{"partition":"p","id":"i","ops":[{"key":"k","add":1}]}`
+	proxiedRead  = `{"partition":"p","get":["k"]}`
+	proxiedCalls = `{"calls":[{"commit":` + proxiedWrite + `},{"read":` + proxiedRead + `}]}`
+)
+
+// postWith sets the header unless its name is empty.
+func postWith(h http.Handler, header, path, kind string, body io.Reader) *httptest.ResponseRecorder {
+	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, path, body)
+	r.ProtoMajor = 2
+	if r.Header.Set("Content-Type", kind); header != "" {
+		r.Header.Set(header, "1")
+	}
+	h.ServeHTTP(w, r)
+	return w
+}
+
+// A closed gateway stands for a node that cannot reach the shard, while another has applied the proxy's first try.
 func TestAProxysSecondTryDoesNotDenyTheFirst(t *testing.T) {
-	write := save(sound, []byte("v"))
-	if _, err := newTestNode(t, floor).stub(nil).Commit(withinAMinute(t), write); err != nil {
-		t.Fatal(err)
+	h := closedGateway(t)
+	for _, header := range []string{"", "via", "forwarded", "x-forwarded-for", "x-envoy-attempt-count", "grpc-previous-rpc-attempts"} {
+		write := api.Outcome_UNKNOWN
+		if header == "" {
+			write = api.Outcome_RETRYABLE
+		}
+		broken := iotest.ErrReader(io.ErrNoProgress)
+		for _, c := range []struct {
+			path string
+			body io.Reader
+			want api.Outcome
+		}{
+			{"/v1/commit", strings.NewReader(proxiedWrite), write},
+			{"/v1/read", strings.NewReader(proxiedRead), api.Outcome_RETRYABLE},
+			{"/v1/commit", broken, write},
+			{"/v1/batch", broken, write},
+			{"/v1/read", broken, api.Outcome_RETRYABLE},
+			{"/v1/commit", strings.NewReader("{"), api.Outcome_INVALID},
+		} {
+			w := postWith(h, header, c.path, "application/json", c.body)
+			if w.Code != failures[c.want].status || !strings.Contains(w.Body.String(), `"outcome":"`+c.want.String()) {
+				t.Errorf("with the header %q, %s gives %d %s, want %v", header, c.path, w.Code, w.Body, c.want)
+			}
+		}
+
+		batch := postWith(h, header, "/v1/batch", "application/json", strings.NewReader(proxiedCalls))
+		frame := append([]byte{0, 0, 0, 0, byte(len(proxiedCalls))}, proxiedCalls...)
+		stream := postWith(h, header, api.CatenaStreamProcedure, "application/grpc+json", strings.NewReader(string(frame)))
+		var streamed [][]byte
+		for rest := stream.Body.Bytes(); len(rest) > 0; {
+			end := 5 + int(rest[3])<<8 + int(rest[4])
+			streamed, rest = append(streamed, rest[5:end]), rest[end:]
+		}
+		for name, messages := range map[string][][]byte{"batch": {batch.Body.Bytes()}, "stream": streamed} {
+			got := make([]api.Outcome, 2)
+			for _, message := range messages {
+				var answers api.Answers
+				if err := protojson.Unmarshal(message, &answers); err != nil {
+					t.Fatal(err)
+				}
+				for _, a := range answers.GetAnswers() {
+					got[a.GetIndex()] = a.GetFailure().GetOutcome()
+				}
+			}
+			if !slices.Equal(got, []api.Outcome{write, api.Outcome_RETRYABLE}) {
+				t.Errorf("with the header %q, a write and a read in a %s give %v", header, name, got)
+			}
+		}
 	}
-	document, broken := Marshal(write)
-	if broken != nil {
-		t.Fatal(broken)
-	}
-	if second := post(closedGateway(t), "application/json", "", bytes.NewReader(document)); strings.Contains(second.Body.String(), `"RETRYABLE"`) {
-		broken = errors.New("a node that cannot reach the shard says that an applied write has had no effect")
-	}
-	knownbug.Shows(t, "behind a proxy that retries, an applied write can end as retryable", broken)
 }
