@@ -59,6 +59,12 @@ func TestNamedIDsEndAndMoveWithTheirRealm(t *testing.T) {
 			t.Fatalf("the command does not apply again: %s%s", out, notes)
 		}
 	}
+	for _, want := range []string{"1\n", "2\n"} {
+		// Just after an erasure a new call runs only if it takes the time that the shard offers.
+		s.with(`{"partition":"anew","ops":[{"key":"k","add":1}]}`).ok("txn", "--id", "daily", "--keep-id", "1h")
+		s.prints(want, "get", "anew", "k")
+		s.ok("forget-ids", "anew", "--all")
+	}
 	s.with(`{"partition":"p","keep_id_ms":60000,"ops":[{"key":"k","add":1}]}`).ok("txn", "--id", "by flag")
 	s.with(`{"partition":"p","id":"late","keep_id_ms":5000,"began_at_ms":1700000000000,"ops":[{"key":"k","add":1}]}`).fails(tooOld, "too old", "txn")
 	s.with(`{"partition":"p","expiring_id":"0190a1b2-0000-7000-8000-000000000000","keep_id_ms":5,"ops":[{"key":"k","add":1}]}`).fails(invalid, "named", "txn")
