@@ -35,6 +35,20 @@ func TestATradePassesACreditWhoseVoteHasNotLeft(t *testing.T) {
 	o.wantNothingPending()
 }
 
+func TestAPartitionsOwnCreditPassesOnlyAVoteThatHasNotLeft(t *testing.T) {
+	o := newOffice(t)
+	paid := slowPayment(o)
+	o.want(o.begin("p", credit("gold", 1)), wire.Applied, 0)
+	o.release(1)
+	o.release(1)
+	late := o.begin("p", credit("gold", 1))
+	o.want(late, 0, 0)
+	o.hurry()
+	o.want(paid, wire.Applied, 0)
+	o.want(late, wire.Applied, 0)
+	o.wantNothingPending()
+}
+
 func TestAStreamOfTradesKeepsNoVoteBack(t *testing.T) {
 	o := newOffice(t)
 	paid := slowPayment(o)

@@ -184,7 +184,7 @@ func TestCallsThatHoldEachOthersKeysEndWithNoTimeOut(t *testing.T) {
 	o.wantNothingPending()
 }
 
-func TestAStreamOfCreditsStarvesNoOneAndWaitsForNoOther(t *testing.T) {
+func TestAStreamOfHeldCreditsStarvesNoOneAndWaitsForNoOther(t *testing.T) {
 	o := newOffice(t)
 	pay := func() wire.Tag {
 		defer o.carry()
@@ -195,11 +195,11 @@ func TestAStreamOfCreditsStarvesNoOneAndWaitsForNoOther(t *testing.T) {
 			o.want(tag-1, wire.Applied, 0)
 		}
 	}
-	o.want(o.begin("fees", credit("gold", 100)), wire.Applied, 0)
-	sum := o.begin("fees", add("gold", 0))
+	own, sum := o.begin("fees", credit("gold", 100)), o.begin("fees", add("gold", 0))
 	for range 4 {
 		pay()
 	}
+	o.want(own, wire.Applied, 0)
 	if got := o.want(sum, wire.Applied, 0).Counters[0]; got != 105 {
 		t.Errorf("the counter is %d", got)
 	}
