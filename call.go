@@ -89,6 +89,8 @@ func (k *call) lastBegan() int64 {
 	return k.began
 }
 
+func (k *call) hasMoved() bool { return k.lastBegan() != k.began }
+
 // start checks and encodes a request, and queues the call. After an error the call is gone.
 func (c *Client) start(ctx context.Context, k *call, b *body, now time.Time) error {
 	if b.flaw != "" {
@@ -159,7 +161,9 @@ func (k *call) Finish() {
 		result, err := k.result()
 		// Only a named ID has a beginning.
 		if k.id.kind == namedID || errors.Is(err, ErrUnknown) {
-			k.ends.note(k.request, k.lastBegan(), pastOf(err))
+			met := pastOf(err)
+			met.moved = k.hasMoved()
+			k.ends.note(k.request, k.lastBegan(), met)
 		}
 		k.onResult(result, err)
 	case k.onSnapshot != nil:

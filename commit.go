@@ -90,7 +90,7 @@ func (c *Client) write(ctx context.Context, t *Txn, kind wire.Kind) (Result, err
 	c.dispatcher.Await(ctx, k.finished)
 	defer k.release()
 	result, err := k.result()
-	t.began = k.lastBegan()
+	t.began, t.moved = k.lastBegan(), t.moved || k.hasMoved()
 	result.Counters = append([]int64(nil), result.Counters...)
 	return result, err
 }
@@ -106,7 +106,7 @@ func (c *Client) startWrite(ctx context.Context, k *call, t *Txn, kind wire.Kind
 	if t.takeEnds(); t.began == 0 && !t.dated && !kind.AsksForOutcome() {
 		t.began = now.UnixMilli()
 	}
-	k.began, k.Dated, k.undated = t.began, t.dated || t.answered || t.unseen > 0, t.undated
+	k.began, k.Dated, k.undated = t.began, t.dated || t.answered || t.moved || t.unseen > 0, t.undated
 	k.Kind, k.id, k.InDoubt, k.deliberate = kind, t.id, t.inDoubt, t.meant && !t.blankPrefix
 	return c.start(ctx, k, &t.body, now)
 }

@@ -5,10 +5,12 @@ import (
 	"sync"
 )
 
-// past is what the commits of one call have met so far. After either, not even the cluster moves the call's beginning.
+// past is what the commits of one call have met so far. After any of these, not even the cluster moves the call's beginning.
 type past struct {
 	// answered says that one has met the ID's outcome, or its end, and inDoubt that one has ended unknown.
 	answered, inDoubt bool
+	// moved says that one has taken the beginning that the cluster offered. A second offer could take the call past a resolve that has stopped it.
+	moved bool
 }
 
 func pastOf(err error) past {
@@ -17,7 +19,7 @@ func pastOf(err error) past {
 }
 
 func (p *past) add(other past) {
-	p.answered, p.inDoubt = p.answered || other.answered, p.inDoubt || other.inDoubt
+	*p = past{p.answered || other.answered, p.inDoubt || other.inDoubt, p.moved || other.moved}
 }
 
 // asyncEnds is how a CommitAsync tells its Txn, which the caller may be using or have reset, how it has ended.

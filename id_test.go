@@ -70,6 +70,51 @@ func TestACallBeginsAgainOnlyIfNoAttemptIsInDoubt(t *testing.T) {
 	}
 }
 
+func TestACallTakesOneOfferAtMost(t *testing.T) {
+	f := newFakeCluster(t, 1, 1)
+	c, id := f.client(nil), NamedID("order").KeptFor(time.Hour)
+	later := time.Now().Add(time.Minute).UnixMilli()
+	offer := func(at int64) {
+		f.nodes[0].next().send(wire.AppendBeginAt((&wire.Outcome{Status: wire.TooOld}).Append(nil), at))
+	}
+
+	p := beginCommit(t, c, put("p").WithID(id))
+	offer(later)
+	offer(later + 1)
+	p.expect(TooOld)
+
+	for _, commit := range []func(context.Context, *Txn) (Result, error){c.Commit, asBlocking(c)} {
+		txn := put("p").WithID(id)
+		again := func(ctx context.Context) (Result, error) { return commit(ctx, txn) }
+		p = begin(t, again)
+		offer(later)
+		f.nodes[0].next().answer(conflict)
+		p.expect(Conflict)
+		p = begin(t, again)
+		offer(later + 1)
+		p.expect(TooOld)
+	}
+
+	p = begin(t, func(ctx context.Context) (Result, error) {
+		return c.UpdateWithID(ctx, "p", id, func(r *Run) error { r.Add("gold", 1); return nil })
+	})
+	offer(later)
+	f.nodes[0].next().answer(conflict)
+	offer(later + 1)
+	p.expect(TooOld)
+}
+
+// asBlocking returns CommitAsync in the form of Commit.
+func asBlocking(c *Client) func(context.Context, *Txn) (Result, error) {
+	return func(ctx context.Context, txn *Txn) (Result, error) {
+		ended := make(chan error, 1)
+		if err := c.CommitAsync(ctx, txn, func(_ Result, err error) { ended <- err }); err != nil {
+			return Result{}, err
+		}
+		return Result{}, <-ended
+	}
+}
+
 func TestAnIDThatEndsIsResolvedLikeAnyOther(t *testing.T) {
 	f := newFakeCluster(t, 1, 1)
 	c, id := f.client(nil), NamedID("order").KeptFor(time.Hour)
@@ -176,14 +221,7 @@ func TestATxnIsOneCallWhateverItsCommitsEndAs(t *testing.T) {
 func TestATxnBeginsAgainUntilItIsAnsweredAndKeepsThatBeginning(t *testing.T) {
 	f := newFakeCluster(t, 1, 1)
 	c, earlier := f.client(nil), time.Now().Add(-time.Minute).UnixMilli()
-	async := func(ctx context.Context, txn *Txn) (Result, error) {
-		ended := make(chan error, 1)
-		if err := c.CommitAsync(ctx, txn, func(_ Result, err error) { ended <- err }); err != nil {
-			return Result{}, err
-		}
-		return Result{}, <-ended
-	}
-	for _, commit := range []func(context.Context, *Txn) (Result, error){c.Commit, async} {
+	for _, commit := range []func(context.Context, *Txn) (Result, error){c.Commit, asBlocking(c)} {
 		txn := put("p").WithID(NamedID("order").KeptFor(time.Hour))
 		again := func(ctx context.Context) (Result, error) { return commit(ctx, txn) }
 		p := begin(t, again)

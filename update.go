@@ -55,8 +55,9 @@ type update struct {
 	shared bool
 	// inDoubt says that one of this call's runs may still commit.
 	inDoubt bool
-	// runBegan is the wire.Request.Began of all runs. Only the cluster moves it, and only while none is in doubt.
+	// runBegan is the wire.Request.Began of all runs. Only the cluster moves it, once, and only while none is in doubt.
 	runBegan int64
+	moved    bool
 	// seenFree says that the head has found the ID without an outcome since this call began.
 	seenFree bool
 }
@@ -142,11 +143,11 @@ func (u *update) once(ctx context.Context, fn func(*Run) error) (result Result, 
 func (u *update) commit(ctx context.Context, run *Run) (_ Result, conflict bool, err error) {
 	txn := run.txn
 	txn.WithID(u.id).AsRun()
-	txn.inDoubt, txn.began = u.inDoubt, u.runBegan
+	txn.inDoubt, txn.began, txn.moved = u.inDoubt, u.runBegan, u.moved
 	// A function that has decided to do nothing has that decision recorded.
 	txn.meant = txn.meant || txn.isEmpty()
 	result, err := u.client.Commit(ctx, txn)
-	u.runBegan = txn.began
+	u.runBegan, u.moved = txn.began, txn.moved
 	e, failed := errors.AsType[*Error](err)
 	switch {
 	case !failed || e.recorded():
@@ -189,7 +190,7 @@ func (u *update) look(ctx context.Context) (_ Result, recorded bool, _ error) {
 		return Result{}, false, nil
 	}
 	probe := NewTxn(u.partition).WithID(u.id).AsRun().Guard(Exists("k"), Absent("k"))
-	probe.began, probe.dated = u.runBegan, u.inDoubt
+	probe.began, probe.dated = u.runBegan, u.inDoubt || u.moved
 	result, err := u.client.Commit(ctx, probe)
 	e, failed := errors.AsType[*Error](err)
 	if !failed || e.recorded() {
@@ -201,7 +202,7 @@ func (u *update) look(ctx context.Context) (_ Result, recorded bool, _ error) {
 
 // settle returns failure once it is sure that no run commits, or else what it found out.
 func (u *update) settle(ctx context.Context, failure error) (Result, error) {
-	resolve := &Txn{body: body{partition: u.partition}, id: u.id, past: past{inDoubt: true}, began: u.runBegan, dated: u.inDoubt}
+	resolve := &Txn{body: body{partition: u.partition}, id: u.id, past: past{inDoubt: true}, began: u.runBegan, dated: u.inDoubt || u.moved}
 	result, err := u.client.write(ctx, resolve, wire.KindResolve)
 	e, failed := errors.AsType[*Error](err)
 	switch {

@@ -50,7 +50,7 @@ func (x *execution) adoptFence(r *request, row *wire.Value) error {
 		return err
 	}
 	lost, traced, copied := timesOfFence(r.Verdict)
-	if lost > x.shardTime()+mostAhead {
+	if lost > x.shardTime()+ids.MostAhead {
 		return errors.New("it is from a time that is over a minute ahead of this cluster's clocks")
 	}
 	if err := x.checkWritable(r); err != nil {

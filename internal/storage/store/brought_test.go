@@ -14,6 +14,7 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store/ids"
 )
 
 // rowFields has the fields of all that comes from another cluster, by their levels. One above level 1 needs a row in rowsOfLevel2.
@@ -42,7 +43,7 @@ func rowsOfLevel2() map[string]Row {
 		"Life":       hold(held.Append(nil)),
 		"a lock":     hold(cross.EncodeLock(partition, firstLockTicket, 0, Lock{}.append(nil))),
 		"a trace":    named(namedTrace(held.Life)),
-		"a mark":     named(erasure(clockAt(startClock.Wall)).value()),
+		"a mark":     named(markValue(ids.Erasure(clockAt(startClock.Wall)), release.Level2)),
 		"an undoing": named(Tombstone(partition, id[:], time.Hour).Value),
 		"a stand-in": named(StandIn(partition, id[:], time.Hour).Value),
 	}

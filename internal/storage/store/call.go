@@ -10,6 +10,7 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/rows"
 	"example.com/catena/internal/storage/txn"
 )
@@ -70,7 +71,7 @@ type request struct {
 	guards, allGuards int
 	// These are set once its named ID is found to have no row, or to be due.
 	keptUntil wire.Deadline
-	mark      mark
+	mark      ids.Mark
 }
 
 // id returns the space and the bytes of a write's ID.

@@ -43,7 +43,7 @@ var fates = map[string]fate{
 }
 
 func TestEachPathKeepsWhatItIsSaidTo(t *testing.T) {
-	later := clockAt(startClock.Wall) + markLife
+	later := clockAt(startClock.Wall) + ids.MarkLife
 	source := meta{level: release.Highest, version: 900, time: later, horizon: ids.Horizon{Edge: 800}, earliest: later - 1, inherited: 700, resumed: 500, copied: 400, lost: loss{before: 300}}
 
 	acquire, moved := Move{Message: move.Message{Verb: move.Acquire, From: 1}}, meta{level: release.Highest}

@@ -76,7 +76,7 @@ func (x *execution) askGuests(r *request, t *cross.Turn) error {
 	if err := x.awaitHolds(r); err != nil {
 		return err
 	}
-	x.head.Begin(t, &x.whole, int64(r.mark.from), x.header.level)
+	x.head.Begin(t, &x.whole, int64(r.mark.From), x.header.level)
 	return errWaits
 }
 

@@ -86,7 +86,7 @@ func (m *meta) cancelsFrom() ids.Millis {
 	if m.lost.before == 0 {
 		return 0
 	}
-	return m.lost.before + mostAhead
+	return m.lost.before + ids.MostAhead
 }
 
 // mayPrecede reports whether the call may have begun before a time, which is zero for none.

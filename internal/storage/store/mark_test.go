@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,13 +11,14 @@ import (
 
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/ids"
 )
 
 func TestAForgottenIDTurnsAwayItsOwnAttemptsAndNoOthers(t *testing.T) { outliveAMark(t, false) }
 
-func TestAMarkThatAResolveHasRenewedEndsToo(t *testing.T) { outliveAMark(t, true) }
+func TestAMarkThatAResolveHasRenewedStopsUndatedCallsForGood(t *testing.T) { outliveAMark(t, true) }
 
-func outliveAMark(t *testing.T, resolvesLate bool) {
+func outliveAMark(t *testing.T, resolves bool) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
 	began := r.clock.Wall.UnixMilli()
 	attempt := func(name string, began int64, undated bool) *wire.Request {
@@ -41,7 +41,7 @@ func outliveAMark(t *testing.T, resolvesLate bool) {
 		gets(wire.TooOld, "a late attempt", first)
 		gets(wire.TooOld, "an attempt with no time", attempt("order", 0, false))
 		gets(wire.TooOld, "an attempt that a gateway has dated", attempt("order", r.clock.Wall.UnixMilli(), true))
-		if resolvesLate || pause < time.Minute {
+		if resolves {
 			gets(wire.TooOld, "a resolve", &wire.Request{Kind: wire.KindResolve, Partition: first.Partition, Name: first.Name})
 		}
 		gets(wire.Applied, "the retry of another call", attempt("dated "+pause.String(), began, false))
@@ -49,11 +49,16 @@ func outliveAMark(t *testing.T, resolvesLate bool) {
 		r.flush()
 		r.reopen()
 	}
-	if r.wait(3 * time.Minute); resolvesLate {
-		r.wait(59 * time.Minute)
+	if r.wait(3 * time.Minute); resolves {
+		r.wait(5 * time.Hour)
 	}
 	r.sweepAll()
 	gets(wire.TooOld, "an attempt that outlasts the mark", first)
+	if resolves {
+		gets(wire.TooOld, "an attempt with no time, which may be one that was resolved", attempt("order", 0, false))
+		gets(wire.Applied, "a new call", attempt("order", r.clock.Wall.UnixMilli(), false))
+		return
+	}
 	gets(wire.Conflict, "a peek at the mark", &wire.Request{Kind: wire.KindPeek, Partition: first.Partition, Name: markName(first.Name)})
 	gets(wire.Applied, "a new call with no time", attempt("order", 0, false))
 }
@@ -180,7 +185,7 @@ func TestLevel1TakesNoRowThatItWouldNotHeed(t *testing.T) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
 	r.clock.Level = release.Level1
 	partition, id := []byte("p"), uuidAt(r.clock.Wall, 1)
-	for _, value := range []wire.Value{erasure(clockAt(r.clock.Wall)).value(), Tombstone(partition, id[:], time.Hour).Value} {
+	for _, value := range []wire.Value{markValue(ids.Erasure(clockAt(r.clock.Wall)), release.Level2), Tombstone(partition, id[:], time.Hour).Value} {
 		load := &LoadRows{Rows: (&Row{NamedIDRow, partition, markName(nil), value}).Append(nil)}
 		if _, err := r.ExecuteRecord(must(DecodeStep(EncodeStep(load, r.clock.Wall))), r.now()); !errors.Is(err, release.ErrLevel) {
 			t.Errorf("loading %q gives %v", value.Bytes, err)
@@ -193,7 +198,7 @@ func TestACallThatNoErasureCouldFenceGetsNoReplay(t *testing.T) {
 		r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
 		repeat := namedAt(r, keep)
 		r.outcome(repeat)
-		repeat.Began += int64(mostAhead) + 3000
+		repeat.Began += int64(ids.MostAhead) + 3000
 		if reply := r.beside(repeat); wire.Status(reply[0]) != wire.Invalid || wire.BeginAt(reply) == 0 {
 			t.Errorf("for an ID that is kept for %v it got %q", keep, reply)
 		}
@@ -257,13 +262,11 @@ func TestAResolveStopsACallThatHasTakenTheTimeOfAnEarlierOne(t *testing.T) {
 	call := namedAt(r, time.Minute)
 	resolve := &wire.Request{Kind: wire.KindResolve, Partition: call.Partition, Name: call.Name}
 	r.answersWith(wire.TooOld, "the first resolve", resolve)
-	call.Began += int64(mostAhead) + 1
+	call.Began += int64(ids.MostAhead) + 1
 	r.wait(time.Second)
 	r.answersWith(wire.TooOld, "the second", resolve)
-	// Only the answer to a repeat has this text, and no time to begin at.
-	var got wire.Outcome
-	if got.Decode(new(wire.NewDecoder(r.beside(call)))); !strings.HasSuffix(got.Message, "since this call began") {
-		t.Errorf("the call got %+v", got)
+	if reply := r.beside(call); wire.Status(reply[0]) != wire.TooOld || wire.BeginAt(reply) != 0 {
+		t.Errorf("the call got %q", reply)
 	}
 }
 

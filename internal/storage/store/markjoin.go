@@ -9,9 +9,9 @@ import (
 // JoinIDs returns what the copy of a partition writes for a row among the named IDs whose name has a row already.
 // That is missing if the present one stays. Two marks turn away the calls of both, and of two traces or stand-ins the later counts.
 func JoinIDs(copied, present *wire.Value) wire.Value {
-	switch m := markIn(copied).join(markIn(present)); {
+	switch m := markIn(copied).Join(markIn(present)); {
 	case IsMark(copied) && m != markIn(copied):
-		return m.valueAt(max(LevelOfID(copied), LevelOfID(present)))
+		return markValue(m, max(LevelOfID(copied), LevelOfID(present)))
 	case IsMark(copied), copiedIn(copied) > copiedIn(present), beganInTrace(copied) > beganInTrace(present):
 		return *copied
 	}

@@ -55,11 +55,7 @@ func TestARepeatThatAsksForALongerLifeNeverRuns(t *testing.T) {
 				r.wait(time.Hour)
 				r.sweepAll()
 			}
-			var broken error
-			if wire.Status(r.beside(repeat)[0]) == wire.Applied {
-				broken = errors.New("its next attempt pays again")
-			}
-			knownbug.Shows(t, "a repeat that asks for a longer life than its ID had runs once the mark has gone", broken)
+			r.answersWith(wire.TooOld, "its next attempt", repeat)
 		})
 	}
 }

@@ -78,11 +78,7 @@ func TestARetryFromAheadNeverGetsTheOutcomeOfALaterCall(t *testing.T) {
 	r.outcome(first)
 	r.wait(35 * time.Second)
 	r.answersWith(wire.Applied, "the later call", namedAt(r, 10*time.Second))
-	var broken error
-	if status, _ := wire.Peek(r.beside(first)); status != wire.TooOld {
-		broken = fmt.Errorf("the retry got the status %d", status)
-	}
-	knownbug.Shows(t, "a retry whose beginning is past its ID's end can get the next use's outcome", broken)
+	r.answersWith(wire.TooOld, "the retry", first)
 }
 
 func TestMovedValuesAreNotRepeatedOverASlowLink(t *testing.T) {

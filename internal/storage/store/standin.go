@@ -12,11 +12,6 @@ import (
 // The copy of a partition brings the effects of expiring IDs that the shard may not know. It leaves a stand-in for each ID,
 // so that none runs again. That is a tombstone which counts only where the shard has no verdict.
 
-var errCopied = declined((&wire.Outcome{
-	Status:  wire.TooOld,
-	Message: "this ID had an outcome, or had expired, before its partition was copied from a backup, and never runs again",
-}).Append(nil))
-
 // StandIn returns the row for an expiring ID.
 func StandIn(partition, id []byte, window time.Duration) txn.Write {
 	return txn.Write{Key: standInName(partition, id), Value: standInAt(ids.TimeOf(id), window)}
@@ -65,17 +60,15 @@ func (v *view) wantStandIn(r *request) {
 	}
 }
 
-// checkStandIn is for a request whose ID has no verdict.
-func (x *execution) checkStandIn(r *request) error {
+// hasStandIn is for a request whose ID has no verdict.
+func (x *execution) hasStandIn(r *request) (bool, error) {
 	for _, name := range x.overlay.meta.standInNames(r) {
 		var row wire.Value
-		if err := x.view.get(new(x.view.partition.Key(spaceNamed, name)), true, &row); err != nil {
-			return err
-		} else if ids.TimeOf(r.Expiring[:]) < copiedIn(&row) {
-			return errCopied
+		if err := x.view.get(new(x.view.partition.Key(spaceNamed, name)), true, &row); err != nil || ids.TimeOf(r.Expiring[:]) < copiedIn(&row) {
+			return err == nil, err
 		}
 	}
-	return nil
+	return false, nil
 }
 
 // passStandIn goes with the end of a row, and covers tombstones too. The ID would outlast

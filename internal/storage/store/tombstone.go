@@ -13,9 +13,6 @@ import (
 // The verdict of an expiring ID can be neither changed nor removed. So the restore of a partition leaves a tombstone for
 // each whose commit it has undone, and the ID no longer answers that it was applied. Like a mark, that is a row among the named IDs.
 
-// tombstoneSlack is for how long a tombstone outlasts its ID's window.
-const tombstoneSlack = ids.Millis(time.Hour / time.Millisecond)
-
 // tombstoneVerdict is one that no call leaves.
 var tombstoneVerdict = appendVerdict(nil, &wire.Request{Kind: wire.KindUpdate}, &wire.Outcome{Status: wire.TooOld, Reason: wire.ReasonCancelled})
 
@@ -64,7 +61,7 @@ func tombstoneName(partition, id []byte) []byte {
 }
 
 func tombstoneEnd(at ids.Millis, window time.Duration) ids.Millis {
-	return at + ids.Millis(window.Milliseconds()) + tombstoneSlack
+	return at + ids.Millis(window.Milliseconds()) + ids.TombstoneSlack
 }
 
 // mayBeUndone spares most replays a read. A restore that leaves tombstones moves the earliest call past the time of every ID that has run.
@@ -72,17 +69,9 @@ func (m *meta) mayBeUndone(r *request, verdict []byte) bool {
 	return len(r.Name) == 0 && ids.TimeOf(r.Expiring[:]) < m.earliest && Undoable(verdict)
 }
 
-// checkUndone is for a request whose ID has this verdict.
-func (x *execution) checkUndone(r *request, verdict []byte) error {
-	if !x.overlay.meta.mayBeUndone(r, verdict) {
-		return nil
-	} else if tombstoneEnd(ids.TimeOf(r.Expiring[:]), x.now.Window) < x.shardTime() {
-		// The window's edge stands still while a shard is down, so an ID can outlast its tombstone.
-		return errTooOld
-	}
+// hasTombstone is for a request whose commit mayBeUndone.
+func (x *execution) hasTombstone(r *request) (bool, error) {
 	var row wire.Value
-	if err := x.view.get(new(x.view.partition.Key(spaceNamed, tombstoneName(r.Partition, r.Expiring[:]))), true, &row); err != nil || !IsTombstone(&row) {
-		return err
-	}
-	return declined((&wire.Outcome{Status: wire.TooOld, Message: "a restore of the partition has undone this ID's commit, and the ID never runs again"}).Append(nil))
+	err := x.view.get(new(x.view.partition.Key(spaceNamed, tombstoneName(r.Partition, r.Expiring[:]))), true, &row)
+	return IsTombstone(&row), err
 }

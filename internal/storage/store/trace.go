@@ -12,6 +12,7 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -52,7 +53,7 @@ func (x *execution) lifeOf(r *request, sent int64) (life cross.Life) {
 		return cross.Life{Began: max(sent, 1)}
 	}
 	if life.Began = r.Began; r.Keep != 0 {
-		life.End = sent + max(r.Keep, wire.LeastKeep) + int64(mostAhead)
+		life.End = sent + max(r.Keep, wire.LeastKeep) + int64(ids.MostAhead)
 	}
 	return life
 }
@@ -74,7 +75,7 @@ func (x *execution) leaveTrace(held *cross.Hold) {
 func namedTrace(life cross.Life) wire.Value {
 	value := wire.Value{Kind: wire.Bytes, Bytes: appendUvarints(bytes.Clone(traceVerdict), uint64(life.Began), uint64(life.End))}
 	if life.End != 0 {
-		value.Deadline = min(wire.Deadline(life.End+max(life.End-life.Began, int64(markLife))), wire.MaxDeadline)
+		value.Deadline = min(wire.Deadline(life.End+max(life.End-life.Began, int64(ids.MarkLife))), wire.MaxDeadline)
 	}
 	return value
 }
@@ -102,7 +103,10 @@ func (x *execution) checkTrace(r *request, m *cross.Message) error {
 	}
 	verdict, err := x.view.verdict(trace.id())
 	if err == nil && verdict == nil {
-		err = x.checkStandIn(&trace)
+		var copied bool
+		if copied, err = x.hasStandIn(&trace); copied {
+			err = errCopied
+		}
 	}
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store/ids"
 )
 
 // branches are the heads of a home and of its guest.
@@ -159,7 +160,7 @@ func TestLevel1HasNoTraceAndNoStamp(t *testing.T) {
 	for range 2 {
 		for _, o := range []*office{b.home, b.guest} {
 			check(t, eachRow(encodeCapture(t, o.Capture()), func(row *Row) {
-				if row.Needs() > release.Level1 || row.isTrace() || row.Kind == NamedIDRow && stampIn(row.Value.Bytes) != (stamp{}) {
+				if row.Needs() > release.Level1 || row.isTrace() || row.Kind == NamedIDRow && stampIn(row.Value.Bytes) != (ids.Stamp{}) {
 					t.Errorf("level 1 has the row %+v", row)
 				}
 			}))

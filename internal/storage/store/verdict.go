@@ -123,7 +123,7 @@ func listIn(verdict []byte) (guests [][]byte, stamp []byte) {
 func isSameUse(row, verdict []byte) bool {
 	if !wellFormed(row) || !wellFormed(verdict) {
 		return false
-	} else if stampIn(verdict) != (stamp{}) {
+	} else if stampIn(verdict) != (ids.Stamp{}) {
 		return bytes.Equal(row, verdict)
 	}
 	return bytes.HasPrefix(row, verdict[:fingerprintLength(verdict)]) && bytes.Equal(outcomeIn(row), outcomeIn(verdict))

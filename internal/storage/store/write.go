@@ -1,20 +1,11 @@
 package store
 
 import (
-	"errors"
-
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/txn"
-)
-
-var (
-	errTooOld     = errors.New("the request ID has expired")
-	errIDReused   = errors.New("the request ID was used for a different request")
-	errOutOfSight = errors.New("the outcome of this ID needs a certificate that may read every partition of its commit")
-	errClockAhead = errors.New("the time in the request ID is more than a minute ahead of the server's clock")
 )
 
 // run judges any call in the head's queue, and leaves its reply in x.reply.
@@ -24,56 +15,56 @@ func (x *execution) run(r *request) error {
 	} else if r.Queued {
 		return x.runQueuedRead(r)
 	}
-	space, id := r.id()
-	at, expiring := ids.Millis(r.Expiring.Millis()), space == spaceTimely
-	if x.isPastWindow(r) {
-		return errTooOld
-	}
 	if r.Kind.EditsID() {
 		return x.editID(r)
 	}
-	if !expiring {
-		if err := x.expireID(r); err != nil {
-			return err
-		}
-	}
-	verdict, err := x.view.verdict(space, id)
-	if err == nil && verdict == nil {
-		err = x.checkStandIn(r)
-	}
-	switch {
-	case err != nil:
-		return err
-	case verdict != nil:
-		return x.replay(r, verdict)
-	case r.Kind == wire.KindPeek:
-		x.reply = (&wire.Outcome{Status: wire.Conflict, Reason: wire.ReasonNoOutcome}).Append(x.reply[:0])
-		return nil
-	case expiring && at > x.clock+mostAhead:
-		return errClockAhead
-	}
-	if err := r.CheckIntent(r.all, r.allGuards); err != nil {
-		return err
-	}
-	if r.keptUntil, err = x.keptUntil(r); err == nil && !expiring {
-		err = x.checkBegan(r)
-	}
+	var state ids.State
+	call := r.asCall()
+	verdict, err := x.stateOf(r, &call, &state)
 	if err != nil {
 		return err
 	}
-	if began := r.began(); began != 0 && began < x.overlay.meta.runsFrom(r) {
-		return errMayBeLost
+	ruling := ids.Judge(&call, &state)
+	if verdict == nil && ruling.Answer != ids.NoOutcome && ruling.Answer != ids.Expired {
+		if err := r.CheckIntent(r.all, r.allGuards); err != nil {
+			return err
+		}
+		// This fails while the shard's time may be stale, so that no call with a keep is refused by that.
+		if r.keptUntil, err = x.keptUntil(r); err != nil {
+			return err
+		}
 	}
-	if err := x.checkWritable(r); err != nil {
+	if ruling.Mark != (ids.Mark{}) && x.header.level >= release.Level2 {
+		if err := x.checkWritable(r); err != nil {
+			return err
+		}
+		x.addMark(r, ruling.Mark)
+	}
+	switch err := refusalIn(ruling); {
+	case err != nil:
 		return err
+	case ruling.Answer == ids.Replay:
+		x.reply = append(x.reply[:0], outcomeIn(verdict)...)
+		x.reply[0] |= wire.ReplayBit
+		return nil
+	case ruling.Answer == ids.NoOutcome:
+		x.reply = (&wire.Outcome{Status: wire.Conflict, Reason: wire.ReasonNoOutcome}).Append(x.reply[:0])
+		return nil
 	}
-	switch {
-	case expiring && at < x.clock-ids.Millis(x.now.Window.Milliseconds()):
-		// Only this head's clock says so. Unless it is recorded, for any body, a head whose clock differs would run the ID.
+	return x.runFirst(r, ruling.Answer)
+}
+
+// runFirst is for the answers that give an ID its outcome.
+func (x *execution) runFirst(r *request, answer ids.Answer) error {
+	switch err := x.checkWritable(r); {
+	case err != nil:
+		return err
+	case answer == ids.Expire:
+		// As a resolve's, the outcome counts for any body.
 		r.Kind = wire.KindResolve
 		x.record(r, &txn.Result{Outcome: wire.Outcome{Status: wire.TooOld}})
 		return nil
-	case r.Kind == wire.KindResolve:
+	case answer == ids.Cancel:
 		x.cancel(r)
 		return nil
 	}
@@ -126,30 +117,6 @@ func (x *execution) commit(r *request) (result *txn.Result, moved [][]byte, err 
 		result, err = x.executor.Commit(&x.view, r.ops[:r.guards], r.ops[r.guards:], x.nextVersion())
 	}
 	return result, nil, x.view.orSpoiled(err)
-}
-
-func (x *execution) replay(r *request, verdict []byte) error {
-	if wire.Status(outcomeIn(verdict)[0]) == wire.TooOld {
-		if r.mayPrecede(x.overlay.meta.cancelsFrom()) {
-			return errMayBeLost
-		}
-		return errTooOld
-	}
-	if err := x.checkStamp(r, stampIn(verdict)); err != nil {
-		return err
-	}
-	if !answers(verdict, &r.Request) {
-		return errIDReused
-	}
-	if err := x.checkUndone(r, verdict); err != nil {
-		return err
-	}
-	if guests := guestsIn(verdict); guests != nil && !x.view.call.maySee(r, guests) {
-		return errOutOfSight
-	}
-	x.reply = append(x.reply[:0], outcomeIn(verdict)...)
-	x.reply[0] |= wire.ReplayBit
-	return nil
 }
 
 // record makes an outcome final.

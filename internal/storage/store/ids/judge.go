@@ -1,0 +1,215 @@
+package ids
+
+import (
+	"time"
+
+	"example.com/catena/internal/base/wire"
+)
+
+// An ID can end or be forgotten while an attempt of its call is on its way. All attempts of a call have the same
+// beginning, and one that finds no outcome runs only if that is past the name's fence, which never moves back.
+// That follows from the shard's state alone, so neither a clock nor the keep that a repeat asks for can let a call run twice.
+
+// TombstoneSlack is for how long the tombstone of an undone commit outlasts its ID's window.
+const TombstoneSlack = Millis(time.Hour / time.Millisecond)
+
+// Call is what matters of a commit, an update, a resolve or a peek.
+type Call struct {
+	Kind         wire.Kind
+	Named, Spans bool
+	// Began is the time in an expiring ID. With a name it counts only if the call is Dated.
+	Began Millis
+	Dated bool
+	// Keep is for how long the call asks its name to be kept, or zero for good.
+	Keep Millis
+}
+
+// State is what a shard has that bears on one ID, after it has logged any end that is due.
+type State struct {
+	// Time is the shard's, and Clock that of the head alone.
+	Time, Clock Millis
+	// Edge is the oldest time of an expiring ID that is remembered, and Window for how long they should be.
+	Edge, Window Millis
+	// Earliest is past the fence of every mark that the shard has dropped, or has been given with an end.
+	Earliest Millis
+	Frozen   bool
+	// RunsFrom and CancelsFrom are when this call must have begun for no forced recovery to have lost a run of it, or zero.
+	RunsFrom, CancelsFrom Millis
+
+	// Recorded says that the ID has an Outcome.
+	Recorded bool
+	Outcome  Outcome
+	// Mark is the name's. Beside an outcome it is needed only for a call that BeginsAfter its end.
+	Mark Mark
+	// StandIn says that an expiring ID had an outcome, or had expired, where its partition's rows have come from.
+	StandIn bool
+}
+
+// Outcome is what matters of the one that an ID has.
+type Outcome struct {
+	Stamp Stamp
+	// End is zero for an ID that is kept for good, and for an expiring one.
+	End Millis
+	// TooOld says that this is the outcome.
+	TooOld bool
+	// OtherBody says that it is that of another request, and Hidden that the caller may not read all its partitions.
+	OtherBody, Hidden bool
+	// MayBeUndone says that the restore of a partition has come after it, and Undone that it has a tombstone.
+	MayBeUndone, Undone bool
+}
+
+// Answer is what a shard does with a call.
+type Answer byte
+
+// The first three record an outcome. From Expired on, the call is refused.
+const (
+	// Run evaluates the call.
+	Run Answer = iota
+	// Cancel records that no call with the ID runs.
+	Cancel
+	// Expire records that the ID is too old. Only this head's clock says so, and a head whose clock differs would run it.
+	Expire
+	// Replay gives the outcome that the ID has.
+	Replay
+	// NoOutcome tells a peek that there is none so far.
+	NoOutcome
+
+	// Expired is for an expiring ID that is past its window.
+	Expired
+	// Repeat is for a call that is behind its name's fence, or older than its own keep.
+	Repeat
+	// Ahead is for a call that began over MostAhead past the shard's clocks.
+	Ahead
+	// NeedsBeginning is for an undated call whose name has had another use.
+	NeedsBeginning
+	// OtherBody, Hidden and Undone are as in Outcome, and Copied is for an ID with a stand-in.
+	OtherBody
+	Hidden
+	Undone
+	Copied
+	// MayBeLost is for a call whose outcome a forced recovery may have lost.
+	MayBeLost
+)
+
+// Ruling is all that follows for a call.
+type Ruling struct {
+	Answer Answer
+	// Offer is a beginning with which a call that is refused could pass, or zero. Only one that has sent no other attempt may take it, and only once.
+	Offer Millis
+	// Mark must be joined with the name's before the answer leaves, unless it is zero.
+	Mark Mark
+}
+
+// Judge is the one place that decides whether a call runs, replays or is refused.
+func Judge(c *Call, s *State) Ruling {
+	switch {
+	case !c.Named && c.Began < s.Edge:
+		return Ruling{Answer: Expired}
+	case s.Recorded:
+		return judgeRepeat(c, s)
+	case s.StandIn:
+		return Ruling{Answer: Copied}
+	case c.Kind == wire.KindPeek:
+		return Ruling{Answer: NoOutcome}
+	}
+	switch ruling := judgeBeginning(c, s); {
+	case ruling.Answer != Run:
+		return ruling
+	case c.Began != 0 && c.Began < s.RunsFrom:
+		return Ruling{Answer: MayBeLost}
+	case !c.Named && c.Began < s.Clock-s.Window:
+		return Ruling{Answer: Expire}
+	case c.Kind == wire.KindResolve:
+		return Ruling{Answer: Cancel}
+	}
+	return Ruling{Answer: Run}
+}
+
+// judgeBeginning is for an ID without an outcome.
+func judgeBeginning(c *Call, s *State) Ruling {
+	switch {
+	case !c.Named && c.Began > s.Clock+MostAhead:
+		return Ruling{Answer: Ahead}
+	case !c.Named:
+	case c.Dated:
+		return s.Fence().judge(c, s.Time, s.Time)
+	case s.Mark.Until <= s.Time:
+	case c.Kind != wire.KindResolve:
+		return Ruling{Answer: NeedsBeginning}
+	case s.CancelsFrom == 0:
+		// The resolve may be about the use that has gone, so it can report no cancellation. Or it may be about a call that is
+		// on its way, which it stops for good. After a loss it is recorded instead, since a mark would lift a lost use's traces.
+		return Ruling{Answer: NeedsBeginning, Mark: s.markOfAllBegun()}
+	}
+	return Ruling{Answer: Run}
+}
+
+// judgeRepeat keeps an outcome from a call that could not have run when that was recorded. Such a call may have had one of its own.
+func judgeRepeat(c *Call, s *State) (ruling Ruling) {
+	o := &s.Outcome
+	switch {
+	case o.TooOld && c.MayPrecede(s.CancelsFrom), c.MayPrecede(o.Stamp.SureFrom):
+		ruling.Answer = MayBeLost
+	case o.TooOld:
+		ruling.Answer = Expired
+	case !c.Named || c.Kind == wire.KindPeek:
+	case c.Dated:
+		ruling = o.Stamp.Fence.judge(c, o.Stamp.Made, s.Time)
+	case o.Stamp.AfterUndated && c.Kind != wire.KindResolve:
+		ruling.Answer = NeedsBeginning
+	}
+	switch {
+	case ruling.Answer != Run:
+	case o.OtherBody:
+		ruling.Answer = OtherBody
+	case o.MayBeUndone && c.Began+s.Window+TombstoneSlack < s.Time:
+		// The window's edge stands still while a shard is down, so an ID can outlast its tombstone.
+		ruling.Answer = Expired
+	case o.Undone:
+		ruling.Answer = Undone
+	case o.Hidden:
+		ruling.Answer = Hidden
+	default:
+		ruling.Answer = Replay
+	}
+	// The next attempt of a call from past the ID's end would pass for a new call. In a frozen shard the end itself moves to the thaw.
+	if c.BeginsAfter(o.End) && c.Began >= s.Mark.From && c.Began <= s.Time+MostAhead && !(s.Frozen && c.Began <= s.Time) {
+		ruling.Mark = c.MarkAfter(o.End)
+	}
+	return ruling
+}
+
+// judge is for a dated call, which would run or would have run at a time.
+func (f Fence) judge(c *Call, at, now Millis) Ruling {
+	switch offer := max(now, f.From); {
+	case c.Began < f.Gone:
+		return Ruling{Answer: Repeat}
+	case c.Began > now+MostAhead:
+		return Ruling{Answer: Ahead, Offer: offer}
+	case c.Began < f.From, c.Keep != 0 && c.Began+max(c.Keep, wire.LeastKeep) < at:
+		return Ruling{Answer: Repeat, Offer: offer}
+	}
+	return Ruling{Answer: Run}
+}
+
+// Fence returns that of a name without an outcome. No mark goes within MarkLife of its fence, so Earliest counts only up to then.
+func (s *State) Fence() Fence {
+	return Fence{s.Mark.Gone, max(s.Mark.From, min(s.Earliest, s.Time-MarkLife))}
+}
+
+// markOfAllBegun turns away every call that has begun, dated or not. One may have taken the present offer, and gets no other.
+func (s *State) markOfAllBegun() Mark {
+	latest := s.Time + MostAhead
+	return Mark{Fence{min(max(s.Time, s.Mark.From), latest) + 1, latest + 1}, Never}
+}
+
+// BeginsAfter reports whether the call's clock is past the end of an ID, which is zero for none.
+func (c *Call) BeginsAfter(end Millis) bool { return end != 0 && c.Dated && c.Began >= end }
+
+// MarkAfter returns the mark that turns away a call which BeginsAfter the end of its ID.
+func (c *Call) MarkAfter(end Millis) Mark {
+	return Mark{Fence{end, c.Began + 1}, c.Began + 1 + max(c.Keep, MarkLife)}
+}
+
+// MayPrecede reports whether the call may have begun before a time, which is zero for none.
+func (c *Call) MayPrecede(at Millis) bool { return at != 0 && (c.Began < at || c.Named && !c.Dated) }

@@ -1,0 +1,122 @@
+package ids
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"example.com/catena/internal/base/wire"
+)
+
+const (
+	second Millis = 1000
+	minute        = 60 * second
+	hour          = 60 * minute
+	// noon is the shard's time in these tests.
+	noon = 500_000 * hour
+)
+
+func expiring(kind wire.Kind, at Millis) Call { return Call{Kind: kind, Began: at} }
+func undated(kind wire.Kind) Call             { return Call{Kind: kind, Named: true} }
+
+func dated(kind wire.Kind, began, keep Millis) Call {
+	return Call{Kind: kind, Named: true, Dated: true, Began: began, Keep: keep}
+}
+
+func recorded(o Outcome) State { return State{Recorded: true, Outcome: o} }
+
+func TestJudge(t *testing.T) {
+	const commit, resolve, peek = wire.KindCommit, wire.KindResolve, wire.KindPeek
+	var (
+		// The name's last use ended a minute ago, and a call from 70 s after that has had its outcome.
+		fence  = Fence{noon - minute, noon + 10*second}
+		marked = State{Mark: Mark{fence, noon + hour}}
+		reused = recorded(Outcome{Stamp: Stamp{Made: noon, Fence: fence, Dated: true}})
+		// The name has been used again, after a use whose call was undated.
+		afterUndated = recorded(Outcome{Stamp: Stamp{Made: noon, AfterUndated: true}})
+		ending       = recorded(Outcome{Stamp: Stamp{Made: noon}, End: noon + second})
+		overdue      = Outcome{End: noon - minute}
+	)
+	for _, c := range []struct {
+		name  string
+		call  Call
+		state State
+		want  Ruling
+	}{
+		{"a new expiring ID", expiring(commit, noon), State{}, Ruling{Answer: Run}},
+		{"its resolve", expiring(resolve, noon), State{}, Ruling{Answer: Cancel}},
+		{"its peek", expiring(peek, noon), State{}, Ruling{Answer: NoOutcome}},
+		{"its repeat", expiring(commit, noon), recorded(Outcome{}), Ruling{Answer: Replay}},
+		{"its repeat past the edge", expiring(commit, noon-1), State{Edge: noon, Recorded: true}, Ruling{Answer: Expired}},
+		{"one that only the head's clock finds too old", expiring(commit, noon-hour), State{}, Ruling{Answer: Expire}},
+		{"the repeat of that", expiring(commit, noon-hour), recorded(Outcome{TooOld: true}), Ruling{Answer: Expired}},
+		{"one a minute ahead", expiring(commit, noon+minute), State{}, Ruling{Answer: Run}},
+		{"one further ahead", expiring(commit, noon+minute+1), State{}, Ruling{Answer: Ahead}},
+		{"one with a stand-in", expiring(resolve, noon), State{StandIn: true}, Ruling{Answer: Copied}},
+		{"another body", expiring(commit, noon), recorded(Outcome{OtherBody: true}), Ruling{Answer: OtherBody}},
+		{"a guest out of sight", expiring(peek, noon), recorded(Outcome{Hidden: true}), Ruling{Answer: Hidden}},
+		{"a commit that a restore has left", expiring(commit, noon), recorded(Outcome{MayBeUndone: true}), Ruling{Answer: Replay}},
+		{"one that it has undone", expiring(commit, noon), recorded(Outcome{MayBeUndone: true, Undone: true}), Ruling{Answer: Undone}},
+		{"one whose tombstone may have gone", expiring(commit, noon-2*hour), recorded(Outcome{MayBeUndone: true}), Ruling{Answer: Expired}},
+
+		{"a new name", dated(commit, noon, 0), State{}, Ruling{Answer: Run}},
+		{"a new name, undated", undated(commit), State{Earliest: noon}, Ruling{Answer: Run}},
+		{"its plain resolve", undated(resolve), State{}, Ruling{Answer: Cancel}},
+		{"a call from a clock that is ahead", dated(commit, noon+minute+1, 0), State{}, Ruling{Answer: Ahead, Offer: noon}},
+		{"a call as old as its keep", dated(commit, noon-minute, minute), State{}, Ruling{Answer: Run}},
+		{"an older one", dated(commit, noon-minute-1, minute), State{}, Ruling{Answer: Repeat, Offer: noon}},
+		{"an old call where no mark has gone", dated(commit, noon-9*hour, 0), State{}, Ruling{Answer: Run}},
+		{"an old call where one has", dated(commit, noon-9*hour, 0), State{Earliest: noon - 2*hour}, Ruling{Answer: Repeat, Offer: noon}},
+		{"a call whose mark would still be there", dated(commit, noon-hour, 0), State{Earliest: noon}, Ruling{Answer: Run}},
+
+		{"a call from before the mark", dated(commit, fence.Gone-1, 0), marked, Ruling{Answer: Repeat}},
+		{"one from within it", dated(commit, noon, 0), marked, Ruling{Answer: Repeat, Offer: fence.From}},
+		{"one that has taken the offer", dated(commit, fence.From, 0), marked, Ruling{Answer: Run}},
+		{"its dated resolve", dated(resolve, fence.From, 0), marked, Ruling{Answer: Cancel}},
+		{"an undated call", undated(commit), marked, Ruling{Answer: NeedsBeginning}},
+		{"one after the mark's end", undated(commit), State{Mark: Erasure(noon - hour)}, Ruling{Answer: Run}},
+		{"a peek", undated(peek), marked, Ruling{Answer: NoOutcome}},
+		{"a plain resolve", undated(resolve), marked, Ruling{Answer: NeedsBeginning, Mark: Mark{Fence{fence.From + 1, noon + minute + 1}, Never}}},
+
+		{"a call of the last use, beside the next", dated(commit, fence.Gone-1, 0), reused, Ruling{Answer: Repeat}},
+		{"one that may be", dated(commit, noon, 0), reused, Ruling{Answer: Repeat, Offer: fence.From}},
+		{"a repeat of the next use", dated(commit, fence.From, 0), reused, Ruling{Answer: Replay}},
+		{"a repeat from far ahead", dated(commit, noon+hour, 0), ending, Ruling{Answer: Ahead, Offer: noon}},
+		{"a repeat that is older than its keep by now", dated(commit, noon-hour, minute), recorded(Outcome{Stamp: Stamp{Made: noon - hour}}), Ruling{Answer: Replay}},
+		{"one that was when the outcome was made", dated(commit, noon-hour, minute), ending, Ruling{Answer: Repeat, Offer: noon}},
+		{"an undated repeat", undated(commit), reused, Ruling{Answer: Replay}},
+		{"one that may be of an earlier use", undated(commit), afterUndated, Ruling{Answer: NeedsBeginning}},
+		{"a plain resolve, which asks for the last use", undated(resolve), afterUndated, Ruling{Answer: Replay}},
+
+		{"a repeat from past the end", dated(commit, noon+second, 0), ending, Ruling{Answer: Replay, Mark: Mark{Fence{noon + second, noon + second + 1}, noon + second + 1 + hour}}},
+		{"one that the mark covers", dated(commit, noon, 0), State{Recorded: true, Outcome: overdue, Mark: marked.Mark}, Ruling{Answer: Replay}},
+		{"one in a frozen shard", dated(commit, noon, 0), State{Recorded: true, Outcome: overdue, Frozen: true}, Ruling{Answer: Replay}},
+
+		{"a call from before a loss", dated(commit, noon-1, 0), State{RunsFrom: noon}, Ruling{Answer: MayBeLost}},
+		{"a cancellation that is not sure of it", undated(resolve), recorded(Outcome{Stamp: Stamp{SureFrom: noon}}), Ruling{Answer: MayBeLost}},
+	} {
+		c.state.Time, c.state.Clock, c.state.Window = noon, noon, 10*minute
+		if got := Judge(&c.call, &c.state); got != c.want {
+			t.Errorf("%s gets %+v, not %+v", c.name, got, c.want)
+		}
+	}
+}
+
+func TestAnOfferPassesAndADroppedMarkLetsNoCallThrough(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	upTo := func(most Millis) Millis { return Millis(random.Int64N(int64(most))) }
+	for range 100_000 {
+		span := []Millis{3, minute, 3 * hour}[random.IntN(3)]
+		s := State{Time: noon, Earliest: noon - upTo(span)}
+		s.Mark.Gone = noon - upTo(span)
+		s.Mark.From = s.Mark.Gone + upTo(minute)
+		call := dated(wire.KindCommit, noon+2*minute-upTo(2*span+2*minute), upTo(2)*upTo(span))
+		ruling := Judge(&call, &s)
+		if again := dated(call.Kind, ruling.Offer, call.Keep); ruling.Offer != 0 && Judge(&again, &s).Answer != Run {
+			t.Fatalf("%+v is offered %d in %+v, which does not pass", call, ruling.Offer, s)
+		}
+		dropped := State{Time: max(noon, s.Mark.From+MarkLife), Earliest: max(s.Earliest, s.Mark.From)}
+		if ruling.Answer == Repeat && Judge(&call, &dropped).Answer == Run {
+			t.Fatalf("%+v is refused in %+v, and runs once the mark has gone", call, s)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"errors"
+
+	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/ids"
+)
+
+// ids.Judge decides what becomes of a call. This file reads what it needs, and words its refusals.
+// Each row that stateOf reads must be among those of wantID, or the call is parked for ever.
+
+var (
+	errTooOld     = errors.New("the request ID has expired")
+	errIDReused   = errors.New("the request ID was used for a different request")
+	errOutOfSight = errors.New("the outcome of this ID needs a certificate that may read every partition of its commit")
+	errClockAhead = errors.New("the time in the request ID is more than a minute ahead of the server's clock")
+	errCopied     = tooOld("this ID had an outcome, or had expired, before its partition was copied from a backup, and never runs again")
+)
+
+var refusals = [...]error{
+	ids.Expired:        errTooOld,
+	ids.Repeat:         tooOld("this call may be from before its ID last ended, or was forgotten or resolved"),
+	ids.Ahead:          errClockAhead,
+	ids.NeedsBeginning: tooOld("the ID has had an outcome that has ended or was forgotten; a new call with it needs began_at_ms"),
+	ids.OtherBody:      errIDReused,
+	ids.Hidden:         errOutOfSight,
+	ids.Undone:         tooOld("a restore of the partition has undone this ID's commit, and the ID never runs again"),
+	ids.Copied:         errCopied,
+	ids.MayBeLost:      errMayBeLost,
+}
+
+func tooOld(message string) declined {
+	return (&wire.Outcome{Status: wire.TooOld, Message: message}).Append(nil)
+}
+
+// refusalIn returns nil unless the ruling is one.
+func refusalIn(ruling ids.Ruling) error {
+	refusal := refusals[ruling.Answer]
+	if ruling.Offer == 0 {
+		return refusal
+	} else if ruling.Answer == ids.Ahead {
+		refusal = declined((&wire.Outcome{
+			Status: wire.Invalid, Reason: wire.ReasonClockAhead, Message: "the call began more than a minute ahead of the cluster's clocks",
+		}).Append(nil))
+	}
+	return declined(wire.AppendBeginAt(appendFailure(nil, refusal), int64(ruling.Offer)))
+}
+
+func (r *request) asCall() ids.Call {
+	if len(r.Name) == 0 {
+		return ids.Call{Kind: r.Kind, Spans: r.Spans, Began: ids.Millis(r.Expiring.Millis())}
+	}
+	return ids.Call{Kind: r.Kind, Named: true, Spans: r.Spans, Began: ids.Millis(r.Began), Dated: !r.undated(), Keep: ids.Millis(r.Keep)}
+}
+
+// shardState has nothing of any one ID.
+func (x *execution) shardState() ids.State {
+	m := &x.overlay.meta
+	return ids.State{
+		Time: x.shardTime(), Clock: x.clock, Edge: m.horizon.Edge, Window: ids.Millis(x.now.Window.Milliseconds()),
+		Earliest: m.earliest, Frozen: m.origin.Frozen, CancelsFrom: m.cancelsFrom(),
+	}
+}
+
+// stateOf fills in s, and returns the ID's verdict or nil. It leaves the name's mark in r.
+func (x *execution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict []byte, err error) {
+	*s = x.shardState()
+	s.RunsFrom = x.overlay.meta.runsFrom(r)
+	var row wire.Value
+	switch {
+	case c.Named:
+		if err = x.expireID(r); err == nil {
+			err = x.view.get(new(x.view.partition.Key(spaceNamed, r.Name)), true, &row)
+		}
+		// The end of a row can move the shard's times.
+		s.Time, s.Earliest = x.shardTime(), x.overlay.meta.earliest
+	case x.isPastWindow(r):
+		return nil, nil
+	default:
+		if row.Bytes, err = x.view.verdict(r.id()); err == nil && row.Bytes == nil {
+			s.StandIn, err = x.hasStandIn(r)
+		}
+	}
+	if s.Recorded = row.Bytes != nil; err == nil && s.Recorded {
+		s.Outcome, err = x.outcomeOf(r, &row)
+	}
+	if err == nil && c.Named && x.header.level > release.Level0 && (!s.Recorded || c.BeginsAfter(s.Outcome.End)) {
+		r.mark, err = x.markOf(r)
+		s.Mark = r.mark
+	}
+	return row.Bytes, err
+}
+
+func (x *execution) outcomeOf(r *request, row *wire.Value) (o ids.Outcome, err error) {
+	verdict := row.Bytes
+	if o.End, o.TooOld = ids.Millis(row.Deadline), wire.Status(outcomeIn(verdict)[0]) == wire.TooOld; o.TooOld {
+		return o, nil
+	}
+	guests := guestsIn(verdict)
+	o.Stamp, o.OtherBody, o.Hidden = stampIn(verdict), !answers(verdict, &r.Request), guests != nil && !x.view.call.maySee(r, guests)
+	if o.MayBeUndone = x.overlay.meta.mayBeUndone(r, verdict); o.MayBeUndone {
+		o.Undone, err = x.hasTombstone(r)
+	}
+	return o, err
+}
