@@ -102,6 +102,18 @@ func NewClient(addresses string, options *Options) (*Client, error) {
 	return &Client{settings.Timeout, dispatch.New(settings)}, nil
 }
 
+// Connect opens the connections that calls would otherwise open as they need them, so that the first calls wait
+// for no handshake. It is optional, and the client is usable whatever it returns. An error names what it
+// could not reach by the deadline, which is that of a call.
+func (c *Client) Connect(ctx context.Context) error {
+	if _, bounded := ctx.Deadline(); !bounded {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.timeout)
+		defer cancel()
+	}
+	return c.dispatcher.Connect(ctx)
+}
+
 // Close ends the calls in progress, as unknown or retryable, and returns after
 // their callbacks. A callback must not call it.
 func (c *Client) Close() { c.dispatcher.Close() }

@@ -2,13 +2,15 @@ package dispatch
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/sleep"
 )
 
-// These are for the consumers of the change feed, which send their polls by themselves.
+// These are for work that no call drives, such as the change feed's, whose consumers send their polls by themselves.
 
 // Chart returns the newest map. If there is none yet, the error may say why. final says that there never will be.
 func (d *Dispatcher) Chart() (m *cluster.Map, final bool, _ error) {
@@ -25,6 +27,20 @@ func (d *Dispatcher) Chart() (m *cluster.Map, final bool, _ error) {
 		return nil, false, *err
 	}
 	return nil, false, nil
+}
+
+// AwaitChart has the first map fetched, unless there is one. If ctx ends first, the error also says what kept it away.
+func (d *Dispatcher) AwaitChart(ctx context.Context) (*cluster.Map, error) {
+	for began := time.Now(); ; {
+		chart, final, why := d.Chart()
+		if chart != nil || final {
+			return chart, why
+		}
+		d.DoubtChart(map[string]bool{}, 0)
+		if !sleep.For(ctx, time.Millisecond+min(time.Since(began)/4, patientPeriod)) {
+			return nil, errors.Join(context.Cause(ctx), why)
+		}
+	}
 }
 
 // DoubtChart has the map fetched, as for calls that have waited so long for the nodes at these addresses.

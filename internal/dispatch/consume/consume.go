@@ -166,22 +166,13 @@ func (c *Consumer[T]) awaitSince(ctx context.Context) error {
 	return nil
 }
 
-func (c *Consumer[T]) begin(ctx context.Context) error {
-	for began := time.Now(); c.chart == nil; {
-		chart, final, why := c.dispatcher.Chart()
-		if c.chart = chart; final {
-			return why
-		} else if chart != nil {
-			break
-		} else if time.Since(began) > c.options.Patience {
-			return Unavailable{fmt.Errorf("no node has given the cluster's map: %w", cmp.Or(why, context.DeadlineExceeded))}
-		}
-		c.dispatcher.DoubtChart(map[string]bool{}, 0)
-		select {
-		case <-time.After(time.Millisecond + min(time.Since(began)/4, restFor)):
-		case <-ctx.Done():
-			return errors.Join(context.Cause(ctx), why)
-		}
+func (c *Consumer[T]) begin(ctx context.Context) (err error) {
+	patient, cancel := context.WithTimeout(ctx, c.options.Patience)
+	defer cancel()
+	if c.chart, err = c.dispatcher.AwaitChart(patient); err != nil && patient.Err() != nil && ctx.Err() == nil {
+		return Unavailable{fmt.Errorf("no node has given the cluster's map: %w", err)}
+	} else if err != nil {
+		return err
 	}
 	o := &c.options
 	if len(o.From.Places) > 0 && o.From.Cluster != c.chart.Cluster {
