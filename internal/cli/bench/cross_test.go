@@ -3,6 +3,7 @@ package bench
 import (
 	"math/rand/v2"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,6 +50,12 @@ func TestCrossingTradesHaveALimitOfTheirOwn(t *testing.T) {
 		m := &Measurement{Duration: time.Second, Tallies: map[string]*tally{"trade": &r.tallies[kindTrade], "cross": &r.tallies[kindCross]}}
 		if got := g.miss(m, true); got != c.want || m.Summary().AppliedPerS != 2 {
 			t.Errorf("got %q and %v trades a second, want %q and 2", got, m.Summary().AppliedPerS, c.want)
+		}
+		m.Goal, m.Rate = g, 2
+		for name, f := range m.Summary().Calls {
+			if missed := strings.HasPrefix(c.want, name); missed && name+": "+f.Verdict != c.want || !missed && f.Verdict != VerdictHolds {
+				t.Errorf("the verdict on %s is %q, where that on all is %q", name, f.Verdict, c.want)
+			}
 		}
 	}
 }

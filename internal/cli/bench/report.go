@@ -80,6 +80,8 @@ type Figures struct {
 	Shed           int64   `json:"shed"`
 	Unknown        int64   `json:"unknown"`
 	Failed         int64   `json:"failed"`
+	// Verdict is like the Summary's, but about these calls' waits alone.
+	Verdict string `json:"verdict,omitempty"`
 }
 
 func round(x float64) float64 { return math.Round(x*1000) / 1000 }
@@ -111,14 +113,21 @@ func (m *Measurement) Summary() Summary {
 		ServerStolen: round(m.Cost.ServerStolen), ClientStolen: round(m.Cost.ClientStolen),
 		Calls: map[string]Figures{}, Storage: m.Storage.summary(),
 	}
-	for name, t := range m.Tallies {
-		s.Calls[name] = t.figures(seconds)
+	judged := m.Goal != nil && m.Rate > 0
+	for k, name := range kindNames {
+		if t := m.Tallies[name]; t != nil {
+			f := t.figures(seconds)
+			if judged {
+				f.Verdict = cmp.Or(m.Goal.missOf(kind(k), t), VerdictHolds)
+			}
+			s.Calls[name] = f
+		}
 	}
 	s.GetsPerS = round(s.Calls[kindNames[kindRead]].AppliedPerS * float64(m.Gets))
 	if m.Storage != nil {
 		s.Work = m.Storage.Work.summary(float64(main.answered()) / seconds)
 	}
-	if m.Goal != nil && m.Rate > 0 {
+	if judged {
 		s.Verdict = cmp.Or(m.Goal.miss(m, true), VerdictHolds)
 	}
 	return s

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"example.com/catena"
 	"example.com/catena/internal/base/sleep"
 )
 
@@ -101,16 +100,13 @@ func (b *Bench) rest(ctx context.Context, limit time.Duration) {
 	}
 }
 
-// connectForLogins has each client open nearly all its connections for scans. With many clients a login
-// is so rare on each that their handshakes would outlast any warm-up, and be measured as if they never ended.
-func (b *Bench) connectForLogins(ctx context.Context) error {
-	const mostRealms = 64
-	realms := min(b.config.Realms, mostRealms)
-	return b.inParallel(ctx, "connecting", len(b.config.Clients)*realms, func(ctx context.Context, i int) error {
-		return persist(ctx, func() error {
-			_, err := b.client(i).Read(ctx, catena.NewQuery(b.Partition(i/len(b.config.Clients))).Scan(b.world.inventory(0), 1))
-			return err
-		})
+// connect has each client open all its connections. With many clients a call to one node is so rare
+// on each that their handshakes would outlast any warm-up, and be measured as if they never ended.
+func (b *Bench) connect(ctx context.Context) error {
+	return b.inParallel(ctx, "connecting", len(b.config.Clients), func(ctx context.Context, i int) error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return b.client(i).Connect(ctx)
 	})
 }
 
@@ -123,7 +119,7 @@ func (b *Bench) prepare(ctx context.Context, s Schedule) error {
 		if err := b.age(ctx); err != nil {
 			return err
 		}
-		if err := b.connectForLogins(ctx); err != nil {
+		if err := b.connect(ctx); err != nil {
 			return err
 		}
 	}

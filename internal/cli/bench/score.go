@@ -45,16 +45,10 @@ func (g *goal) miss(m *Measurement, full bool) string {
 		return fmt.Sprintf("%s: the p99 is above %v", kindNames[main], g.limitOf(main))
 	}
 	for k, name := range kindNames {
-		switch t, limit := m.Tallies[name], g.limitOf(kind(k)); {
-		case t == nil, g.BulkLimit == 0 && kind(k) != main && kind(k) != kindCross:
-		case kind(k) == kindWave:
-			if t.whole().quantile(0.99) == forever {
-				return "wave: its saves may wait, but more than 1% failed"
+		if t := m.Tallies[name]; t != nil && (g.BulkLimit > 0 || kind(k) == main || kind(k) == kindCross) {
+			if miss := g.missOf(kind(k), t); miss != "" {
+				return name + ": " + miss
 			}
-		case t.whole().quantile(0.99) > limit:
-			return fmt.Sprintf("%s: the p99 is above %v", name, limit)
-		case g.EveryWindow && t.worstWindow(0.99) > limit:
-			return fmt.Sprintf("%s: the p99 is above %v in some %v", name, limit, windowLength)
 		}
 	}
 	if !full || g.BulkLimit == 0 {
@@ -65,6 +59,21 @@ func (g *goal) miss(m *Measurement, full bool) string {
 		return "the nodes' metrics could not be read"
 	case !storage.Disk.Level:
 		return fmt.Sprintf("the databases grew by %.0f MB, and their compaction debt by %.0f MB", storage.Disk.DatabaseGrowthBytes/1e6, storage.Disk.DebtGrowthBytes/1e6)
+	}
+	return ""
+}
+
+// missOf is miss for one kind of call.
+func (g *goal) missOf(k kind, t *tally) string {
+	switch limit, p99 := g.limitOf(k), t.whole().quantile(0.99); {
+	case k == kindWave:
+		if p99 == forever {
+			return "its saves may wait, but more than 1% failed"
+		}
+	case p99 > limit:
+		return fmt.Sprintf("the p99 is above %v", limit)
+	case g.EveryWindow && t.worstWindow(0.99) > limit:
+		return fmt.Sprintf("the p99 is above %v in some %v", limit, windowLength)
 	}
 	return ""
 }
