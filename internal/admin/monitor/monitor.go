@@ -63,6 +63,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	for level, count := range map[string]uint64{"warn": warnings, "error": errors} {
 		s.Counter("log_messages_total", "Warnings and errors, logged or not.", float64(count), "level", level)
 	}
+	s.Counter("damaged_connections_total", "Connections without TLS that were closed because bytes arrived damaged.", float64(transport.Damaged()))
 	if p.Network.Secure() {
 		if expiry, err := p.Network.Expiry(); err == nil {
 			s.Gauge("certificate_expiry_timestamp_seconds", "When the process's certificate, an intermediate or its CA expires.", float64(expiry.Unix()))

@@ -38,7 +38,7 @@ func TestAServerReachesItselfWhereItListens(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	conn, err := n.dial(t.Context(), advertised)
+	conn, err := openSocket(t.Context(), advertised, n.wayTo(advertised))
 	if err != nil {
 		t.Fatal(err)
 	}

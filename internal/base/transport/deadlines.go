@@ -60,8 +60,7 @@ func (d *deadlines) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	d.ownWrites.Store(true)
 	conn, buffered, err := d.control.Hijack()
 	if c, ok := conn.(*served); ok {
-		// No more headers will come.
-		conn = c.Conn
+		conn = c.withoutHeaders()
 	}
 	return conn, buffered, err
 }

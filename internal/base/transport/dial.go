@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -20,7 +21,8 @@ const nextAddressAfter = 300 * time.Millisecond
 // handshake outlives the request that began it.
 func (n *Network) HTTPClient() *http.Client {
 	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
-		return n.dial(ctx.Value(requestKey{}).(context.Context), address)
+		from := ctx.Value(requestKey{}).(dialer)
+		return n.dial(from.waiting, address, from.asServer)
 	}
 	return &http.Client{Transport: pool{&http.Transport{
 		DialContext:         dial,
@@ -38,10 +40,16 @@ type pool struct{ *http.Transport }
 
 type requestKey struct{}
 
+// dialer is the request that has begun a dial.
+type dialer struct {
+	waiting  context.Context
+	asServer bool
+}
+
 func (p pool) RoundTrip(req *http.Request) (*http.Response, error) {
 	waiting, done := context.WithCancel(req.Context())
 	defer done()
-	req = req.WithContext(context.WithValue(req.Context(), requestKey{}, waiting))
+	req = req.WithContext(context.WithValue(req.Context(), requestKey{}, dialer{waiting, isForPeer(req)}))
 	if e, chosen := req.Context().Value(endpointKey{}).(Endpoint); chosen {
 		// An idle connection to the name may lead elsewhere. The new one is not kept, since TLS checks only the name.
 		req = req.Clone(req.Context())
@@ -51,26 +59,41 @@ func (p pool) RoundTrip(req *http.Request) (*http.Response, error) {
 	return p.Transport.RoundTrip(req)
 }
 
-func (n *Network) dial(ctx context.Context, address string) (net.Conn, error) {
+func (n *Network) dial(ctx context.Context, address string, asServer bool) (net.Conn, error) {
 	way := n.wayTo(address)
 	if e, chosen := ctx.Value(endpointKey{}).(Endpoint); chosen {
 		address, way = e.Address, e.IP
 	}
+	conn, err := openSocket(ctx, address, way)
+	if err != nil {
+		return nil, err
+	}
+	if n.Secure() {
+		secured, err := n.handshake(ctx, conn, address)
+		if err != nil {
+			_ = conn.Close()
+			return nil, fmt.Errorf("TLS with %s: %w", address, err)
+		}
+		return secured, nil
+	}
+	checked, err := offerChecks(ctx, conn, asServer)
+	if err == nil {
+		return checked, nil
+	}
+	if _ = conn.Close(); errors.Is(err, errDeclinedAndClosed) {
+		return openSocket(ctx, address, way)
+	}
+	return nil, fmt.Errorf("greet %s: %w", address, err)
+}
+
+func openSocket(ctx context.Context, address, way string) (net.Conn, error) {
 	conn, err := connect(ctx, hosts, way)
 	if err != nil {
 		return nil, err
 	}
 	shareFairly(conn)
 	tuneStream(conn)
-	if conn = fault.Dialed(newSocket(conn.(*net.TCPConn)), address); !n.Secure() {
-		return conn, nil
-	}
-	secured, err := n.handshake(ctx, conn, address)
-	if err != nil {
-		_ = conn.Close()
-		return nil, fmt.Errorf("TLS with %s: %w", address, err)
-	}
-	return secured, nil
+	return fault.Dialed(newSocket(conn.(*net.TCPConn)), address), nil
 }
 
 // wayTo leads a server to its own listener. Its advertised address need only work

@@ -18,16 +18,17 @@ const (
 	endHeaders                      = 0x4
 )
 
-// served is a connection as the HTTP server sees it: above TLS, if that is on. It bounds the time and the
+// served is a connection as the HTTP server sees it: above TLS or checked records. It bounds the time and the
 // memory of headers that have not come whole. net/http shows them to nobody, and has no limit on their time in HTTP/2.
 type served struct {
 	net.Conn
 	place    *accepted
 	listener *listener
 	from     string
-	// On a port with TLS, the first read sets stream, and tlsState unless the caller speaks no TLS.
+	// The first read sets stream, and tlsState if both sides speak TLS. early was read to find out, and comes first.
 	stream   io.ReadWriter
 	tlsState *tls.ConnectionState
+	early    []byte
 
 	// preface is how many of the first bytes were those of HTTP/2, or -1 once one was not.
 	preface int
@@ -62,7 +63,7 @@ func (c *served) Write(p []byte) (int, error) {
 
 func (c *served) Read(p []byte) (int, error) {
 	if c.stream == nil {
-		if err := c.greet(c.Conn.(*tls.Conn)); err != nil {
+		if err := c.open(); err != nil {
 			return 0, err
 		}
 	}
@@ -75,7 +76,7 @@ func (c *served) Read(p []byte) (int, error) {
 		c.deadline = c.due
 		_ = c.SetReadDeadline(c.due) // the read reports a closed connection
 	}
-	n, err := c.stream.Read(p)
+	n, err := c.readStream(p)
 	if rest := c.skipPreface(p[:n]); c.isHTTP2() {
 		c.followFrames(rest)
 	}
@@ -84,6 +85,30 @@ func (c *served) Read(p []byte) (int, error) {
 		return 0, errNoRoom
 	}
 	return n, err
+}
+
+func (c *served) open() error {
+	if conn, secure := c.Conn.(*tls.Conn); secure {
+		return c.greet(conn)
+	}
+	return c.hearOffer()
+}
+
+func (c *served) readStream(p []byte) (int, error) {
+	if len(c.early) == 0 {
+		return c.stream.Read(p)
+	}
+	n := copy(p, c.early)
+	c.early = c.early[n:]
+	return n, nil
+}
+
+// withoutHeaders returns the connection for a use in which no more headers come.
+func (c *served) withoutHeaders() net.Conn {
+	if checked, ok := c.stream.(*checkedConn); ok {
+		return checked
+	}
+	return c.Conn
 }
 
 func (c *served) followFrames(p []byte) {

@@ -55,7 +55,7 @@ func inHTTP2(t *testing.T, name string, test func(t *testing.T, conn net.Conn, g
 		address := serveWith(t, n, l, func(http.ResponseWriter, *http.Request) {})
 		t.Run(fmt.Sprintf("%s, TLS %v", name, n.Secure()), func(t *testing.T) {
 			t.Parallel()
-			conn, err := n.dial(t.Context(), address)
+			conn, err := n.dial(t.Context(), address, false)
 			if err != nil {
 				t.Fatal(err)
 			}

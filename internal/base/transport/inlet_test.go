@@ -32,7 +32,7 @@ func socketPair(t *testing.T) (near, far net.Conn) {
 		t.Fatal(err)
 	}
 	defer l.Close()
-	if near, err = n.dial(t.Context(), l.Addr().String()); err == nil {
+	if near, err = openSocket(t.Context(), l.Addr().String(), l.Addr().String()); err == nil {
 		far, err = l.Accept()
 	}
 	if err != nil {

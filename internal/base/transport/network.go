@@ -108,8 +108,6 @@ func (l *listener) Accept() (net.Conn, error) {
 	c := &served{Conn: conn, place: innermost(conn).(*accepted), listener: l, from: conn.RemoteAddr().String(), heading: true}
 	if l.network.Secure() {
 		c.Conn = tls.Server(&sniffed{Conn: &recordConn{Conn: conn}}, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: l.network.serverConfig})
-	} else {
-		c.stream = conn
 	}
 	return c, nil
 }

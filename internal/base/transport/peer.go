@@ -20,7 +20,7 @@ import (
 const peerRoot = "/internal/"
 
 // A server shows that it is one within the first serverStart bytes of a connection: by the
-// path of its request, or in TLS by serverALPN among the protocols that it offers. No host's name has a slash.
+// path of its request, or by serverALPN in its offer of checked records or among its protocols in TLS. No host's name has a slash.
 const (
 	serverStart = 512
 	serverALPN  = "catena/server"
@@ -51,9 +51,11 @@ func wirePath(path string) string {
 	return path
 }
 
+func isForPeer(req *http.Request) bool { return strings.HasPrefix(req.URL.Path, peerRoot) }
+
 // nameRelease introduces the caller if the request is for a peer.
 func nameRelease(req *http.Request) {
-	if strings.HasPrefix(req.URL.Path, peerRoot) {
+	if isForPeer(req) {
 		req.Header = req.Header.Clone()
 		req.Header.Set(releaseHeader, release.Name())
 	}

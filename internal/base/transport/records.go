@@ -14,7 +14,7 @@ const maxUnasked = 4 << 10
 var errUnasked = errors.New("the peer keeps asking for new TLS keys")
 
 // recordConn lies between TLS and a socket, so that TLS need never wait for the socket. TLS cannot go
-// on after a write that was cut short, but keeps a part of a record after a read that timed out.
+// on after a write that was cut short, but keeps a part of a record after a read that timed out. A checkedConn does the same.
 type recordConn struct {
 	net.Conn
 
@@ -58,6 +58,22 @@ func (c *recordConn) Write(p []byte) (int, error) {
 	}
 	c.gathered.bytes = append(c.gathered.bytes, p...)
 	return len(p), nil
+}
+
+// writeAppended writes what add appends, with no further copy.
+func (c *recordConn) writeAppended(add func([]byte) []byte) error {
+	b := idleBatches.Get().(*batch)
+	b.bytes = add(b.bytes)
+	c.mu.Lock()
+	if c.gathers && c.gathered == nil {
+		c.gathered = b
+		c.mu.Unlock()
+		return nil
+	}
+	c.mu.Unlock()
+	defer b.drop()
+	_, err := c.Write(b.bytes)
+	return err
 }
 
 // gather keeps all further writes from the socket, until they are taken.

@@ -8,13 +8,13 @@ import (
 	"sync"
 )
 
-// maxSealed is the most that is encrypted before the socket has taken any of it.
+// maxSealed is the most that is put into records before the socket has taken any of it.
 const maxSealed = 128 << 10
 
-// securedStream is a stream in TLS that can be read and written without waiting, as a socket can.
+// securedStream is a stream in TLS or in checked records that can be read and written without waiting, as a socket can.
 // All records of a write go to the socket together.
 type securedStream struct {
-	// Conn is TLS, over records.
+	// Conn is TLS or a checkedConn, over records.
 	net.Conn
 	records *recordConn
 
@@ -27,7 +27,7 @@ type securedStream struct {
 	failure error
 }
 
-// asStream returns conn itself unless it has TLS. Its handshake must be over.
+// asStream returns conn itself unless it has records. Its handshake must be over.
 func asStream(conn net.Conn) net.Conn {
 	records, secured := layer[*recordConn](conn)
 	if !secured {
@@ -106,7 +106,7 @@ func (s *securedStream) send(records []byte) error {
 	return err
 }
 
-// seal encrypts p, which is not empty, and lends its records to send.
+// seal makes records of p, which is not empty, and lends them to send.
 func (s *securedStream) seal(p []byte, send func(records []byte) error) error {
 	s.records.gather(true)
 	_, err := s.Conn.Write(p)

@@ -33,7 +33,7 @@ func (n *Network) Dial(ctx context.Context, address, path string, header http.He
 	nameRelease(req)
 	req.Header.Set("Connection", "Upgrade")
 	req.Header.Set("Upgrade", protocol)
-	conn, err := n.dial(ctx, address)
+	conn, err := n.dial(ctx, address, isForPeer(req))
 	if err != nil {
 		return nil, err
 	}
