@@ -54,7 +54,8 @@ func TestCheckedRecordsGiveOnlyWhatWasSent(t *testing.T) {
 		}
 		var err error
 		for reader := newCheckedConn(wire); err == nil || errors.Is(err, os.ErrDeadlineExceeded); {
-			p, n := make([]byte, size()), 0
+			var n int
+			p := make([]byte, size())
 			n, err = reader.Read(p)
 			got = append(got, p[:n]...)
 		}
