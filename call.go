@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -27,6 +28,8 @@ type call struct {
 	// These are the fields of those names in wire.Request.
 	deliberate, undated bool
 	began               int64
+	// paged is that of a Query.
+	paged bool
 	// These are those of an asynchronous commit's Txn.
 	ends    *asyncEnds
 	request uint64
@@ -198,12 +201,17 @@ func (k *call) result() (Result, error) {
 
 // snapshot decodes a finished read, into the space of s.
 func (k *call) snapshot(s *Snapshot) error {
-	d, o := wire.NewDecoder(k.Reply), wire.Outcome{}
+	d, o, short := wire.NewDecoder(k.Reply), wire.Outcome{}, -1
 	if o.Decode(&d); o.Status == wire.Applied {
 		s.Version = Version(o.Version)
-		s.decode(new(k.Decoded()), &d)
+		short = s.decode(new(k.Decoded()), &d)
 	}
-	if err := k.judge(&o, &d); err != nil {
+	err := k.judge(&o, &d)
+	if err == nil && short >= 0 && !k.paged {
+		err = invalid(ID{}, fmt.Sprintf("scan %d is cut short after %d keys, since one read can cover no more; "+
+			"use the client's ScanAll, Browse, Count or CountUpTo, or make the query Paged and go on from Next", short, s.Pages[short].Count))
+	}
+	if err != nil {
 		*s = Snapshot{}
 		return err
 	}

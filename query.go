@@ -12,6 +12,7 @@ type Query struct {
 	body
 	// whole is as in Txn.
 	whole *Query
+	paged bool
 }
 
 // NewQuery starts a query on a partition.
@@ -19,7 +20,9 @@ func NewQuery(partition string) *Query { return &Query{body: body{partition: par
 
 // In returns the same query, such that the gets, scans and guards added through
 // the result are in another partition. Those added through q stay in q's.
-func (q *Query) In(partition string) *Query { return &Query{body{partition: partition}, q.root()} }
+func (q *Query) In(partition string) *Query {
+	return &Query{body: body{partition: partition}, whole: q.root()}
+}
 
 func (q *Query) root() *Query {
 	if q.whole != nil {
@@ -40,7 +43,7 @@ func (q *Query) add(op *wire.Op) *Query {
 // Reset empties q and keeps its buffers. It also readies a zero Query.
 func (q *Query) Reset(partition string) *Query {
 	q = q.root()
-	q.body = q.emptied(partition)
+	q.body, q.paged = q.emptied(partition), false
 	return q
 }
 
@@ -52,14 +55,21 @@ func (q *Query) Get(keys ...string) *Query {
 	return q
 }
 
-// Scan asks for one Page of at most limit keys. With a limit of zero the page
-// holds as many as fit the reply.
+// Paged says that the caller goes on from each Page's Next, so a page may stop wherever the reply is full.
+// Otherwise a page has its whole range or its limit of keys, and a read that cannot give that is invalid.
+func (q *Query) Paged() *Query {
+	q.root().paged = true
+	return q
+}
+
+// Scan asks for one Page with the first limit keys of a range, or all of them if limit is zero. See Paged.
 func (q *Query) Scan(r Range, limit int) *Query { return q.page(wire.OpScan, r, limit) }
 
 // ScanReverse is Scan from the range's last key down.
 func (q *Query) ScanReverse(r Range, limit int) *Query { return q.page(wire.OpScanReverse, r, limit) }
 
-// Count asks for a Page that has a Count and no Items. It stops at limit keys, unless that is zero, or at 8 MiB of their names.
+// Count asks for a Page that has a Count and no Items. It stops at limit keys, unless that is zero.
+// It can cover 8 MiB of their names; see Paged, and Client.CountUpTo for more.
 func (q *Query) Count(r Range, limit int) *Query { return q.page(wire.OpCount, r, limit) }
 
 func (q *Query) page(code wire.OpCode, r Range, limit int) *Query {
@@ -131,6 +141,9 @@ type Page struct {
 	Digest  Digest
 }
 
+// CutShort reports whether the page ends before both its range and the limit that it was asked for, which is zero for none.
+func (p *Page) CutShort(limit int) bool { return p.Next != "" && (limit == 0 || p.Count < limit) }
+
 // Unchanged returns the condition that the page is still true. It is about the page's partition, wherever it is added.
 func (p *Page) Unchanged() Condition {
 	c := RangeUnchanged(p.Covered, p.Digest)
@@ -149,16 +162,22 @@ type Snapshot struct {
 }
 
 // decode reads one result for each of the request's queries, reusing the space of s.
-func (s *Snapshot) decode(r *wire.Request, reply *wire.Decoder) {
-	s.Values, s.Pages = s.Values[:0], s.Pages[:0]
+// It returns the index of the first page that is cut short, or -1.
+func (s *Snapshot) decode(r *wire.Request, reply *wire.Decoder) (short int) {
+	s.Values, s.Pages, short = s.Values[:0], s.Pages[:0], -1
 	var op wire.Op
 	for d := wire.NewDecoder(r.Ops); d.More(); {
 		if op.Decode(&d); op.Code == wire.OpGet {
 			s.Values = append(s.Values, decodeValue(reply))
-		} else {
-			s.Pages = append(s.Pages, decodePage(r.In(&op), &op, reply))
+			continue
 		}
+		page := decodePage(r.In(&op), &op, reply)
+		if short < 0 && page.CutShort(int(op.N)) {
+			short = len(s.Pages)
+		}
+		s.Pages = append(s.Pages, page)
 	}
+	return short
 }
 
 func decodeValue(d *wire.Decoder) Value {

@@ -3,7 +3,9 @@ package catena
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"iter"
+	"math"
 	"time"
 
 	"example.com/catena/internal/base/wire"
@@ -35,7 +37,7 @@ func (c *Client) ReadAsync(ctx context.Context, q *Query, done func(Snapshot, er
 }
 
 func (c *Client) startRead(ctx context.Context, k *call, q *Query) error {
-	k.Kind = wire.KindRead
+	k.Kind, k.paged = wire.KindRead, q.paged
 	return c.start(ctx, k, &q.body, time.Now())
 }
 
@@ -89,7 +91,7 @@ func (c *Client) BrowseReverse(ctx context.Context, partition string, r Range) i
 func (c *Client) browse(ctx context.Context, partition string, code wire.OpCode, r Range) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		for rest := r; ; {
-			s, err := c.Read(ctx, NewQuery(partition).page(code, rest, browsePage))
+			s, err := c.Read(ctx, NewQuery(partition).Paged().page(code, rest, browsePage))
 			if err != nil {
 				yield(Item{}, err)
 				return
@@ -128,16 +130,24 @@ func (c *Client) scanAll(ctx context.Context, partition string, code wire.OpCode
 // Count returns how many keys a range had at one moment. Its time grows with their
 // number. With over 8 MiB of names it takes several pages, under the rules of ScanAll.
 func (c *Client) Count(ctx context.Context, partition string, r Range) (int, error) {
+	return c.CountUpTo(ctx, partition, r, math.MaxInt)
+}
+
+// CountUpTo is a Count that stops at most keys, which must be above zero.
+func (c *Client) CountUpTo(ctx context.Context, partition string, r Range, most int) (int, error) {
+	if most < 1 {
+		return 0, invalid(ID{}, fmt.Sprintf("a count up to %d counts nothing", most))
+	}
 	var count int
 	_, err := c.Update(ctx, partition, func(run *Run) error {
 		count = 0
 		for rest := r; ; {
-			s, err := run.read(NewQuery(partition).Count(rest, 0))
+			s, err := run.read(NewQuery(partition).Count(rest, min(most-count, math.MaxInt32)))
 			if err != nil {
 				return err
 			}
 			count += s.Pages[0].Count
-			if rest.Start = s.Pages[0].Next; rest.Start == "" {
+			if rest.Start = s.Pages[0].Next; rest.Start == "" || count == most {
 				return nil
 			}
 			run.seen.addGuard(RangeUnchanged(s.Pages[0].Covered, s.Pages[0].Digest))

@@ -160,7 +160,7 @@ func (w *wholeRun) read(q *Query) (Snapshot, error) {
 	if w.failure != nil {
 		return Snapshot{}, w.failure
 	}
-	q = q.root()
+	q = q.root().Paged()
 	w.guard(&q.body)
 	s, err := w.client.Read(w.ctx, q)
 	if q.partition == w.parts[0].txn.partition {

@@ -1,7 +1,10 @@
 // Catena's calls, which every node serves as gRPC and as JSON over HTTP.
 //
 // Keys and values are bytes. Each appears as a pair of fields: NAME for UTF-8
-// text and NAME_bytes for anything else, which JSON writes in base64.
+// text and NAME_raw for anything else, which JSON writes in base64.
+//
+// A field with a json_name has that name in JSON, in the manual and in the Go
+// stubs. Here it has another, since Java and C# generate a method of that name.
 //
 // A call succeeds only if its write is applied or its read is answered. Any
 // other outcome is an error, and the call's response is that error's detail.

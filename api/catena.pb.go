@@ -1,7 +1,10 @@
 // Catena's calls, which every node serves as gRPC and as JSON over HTTP.
 //
 // Keys and values are bytes. Each appears as a pair of fields: NAME for UTF-8
-// text and NAME_bytes for anything else, which JSON writes in base64.
+// text and NAME_raw for anything else, which JSON writes in base64.
+//
+// A field with a json_name has that name in JSON, in the manual and in the Go
+// stubs. Here it has another, since Java and C# generate a method of that name.
 //
 // A call succeeds only if its write is applied or its read is answered. Any
 // other outcome is an error, and the call's response is that error's detail.
@@ -1665,7 +1668,10 @@ type ReadRequest struct {
 	// only those that are not UTF-8 go there.
 	Binary bool `protobuf:"varint,6,opt,name=binary,proto3" json:"binary,omitempty"`
 	// Gets in any partitions. The whole read is one snapshot.
-	GetIn         []*Place `protobuf:"bytes,7,rep,name=get_in,json=getIn,proto3" json:"get_in,omitempty"`
+	GetIn []*Place `protobuf:"bytes,7,rep,name=get_in,json=getIn,proto3" json:"get_in,omitempty"`
+	// Says that the caller goes on from each page's next. Without it, a scan or
+	// count that stops before its range's end and its limit makes the read INVALID.
+	Paged         bool `protobuf:"varint,8,opt,name=paged,proto3" json:"paged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1747,6 +1753,13 @@ func (x *ReadRequest) GetGetIn() []*Place {
 		return x.GetIn
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetPaged() bool {
+	if x != nil {
+		return x.Paged
+	}
+	return false
 }
 
 // A key of a partition.
@@ -1858,12 +1871,12 @@ type Scan struct {
 	//	*Scan_End
 	//	*Scan_EndBytes
 	To isScan_To `protobuf_oneof:"to"`
-	// The most keys to return. With 0, as many as fit the response.
+	// The most keys to return. With 0, all of them, or in a paged read as many as fit the response.
 	Limit uint32 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Goes from the last key down.
 	Reverse bool `protobuf:"varint,8,opt,name=reverse,proto3" json:"reverse,omitempty"`
-	// Returns the number of keys instead of the items. It stops at the limit, or
-	// at 8 MiB of their names, and cannot go in reverse.
+	// Returns the number of keys instead of the items, up to the limit. It can
+	// cover 8 MiB of their names, and cannot go in reverse.
 	Count bool `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
 	// Where the keys are, if not in the request's partition. The page's guard then names it too.
 	Partition     *string `protobuf:"bytes,10,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
@@ -3371,7 +3384,7 @@ const file_catena_v1_catena_proto_rawDesc = "" +
 	"\n" +
 	"request_idB\r\n" +
 	"\v_keep_id_msB\x0e\n" +
-	"\f_began_at_ms\"\xee\x01\n" +
+	"\f_began_at_ms\"\x84\x02\n" +
 	"\vReadRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
 	"\x03get\x18\x02 \x03(\tR\x03get\x12\x1b\n" +
@@ -3379,7 +3392,8 @@ const file_catena_v1_catena_proto_rawDesc = "" +
 	"\x04scan\x18\x04 \x03(\v2\x0f.catena.v1.ScanR\x04scan\x12,\n" +
 	"\x06guards\x18\x05 \x03(\v2\x14.catena.v1.OperationR\x06guards\x12\x16\n" +
 	"\x06binary\x18\x06 \x01(\bR\x06binary\x12'\n" +
-	"\x06get_in\x18\a \x03(\v2\x10.catena.v1.PlaceR\x05getIn\"c\n" +
+	"\x06get_in\x18\a \x03(\v2\x10.catena.v1.PlaceR\x05getIn\x12\x14\n" +
+	"\x05paged\x18\b \x01(\bR\x05paged\"c\n" +
 	"\x05Place\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x12\n" +
 	"\x03key\x18\x02 \x01(\tH\x00R\x03key\x12\x1d\n" +
@@ -3551,7 +3565,7 @@ const file_catena_v1_catena_proto_rawDesc = "" +
 	"\x05Batch\x12\x10.catena.v1.Calls\x1a\x12.catena.v1.Answers\x122\n" +
 	"\x06Stream\x12\x10.catena.v1.Calls\x1a\x12.catena.v1.Answers(\x010\x01\x12@\n" +
 	"\aChanges\x12\x19.catena.v1.ChangesRequest\x1a\x1a.catena.v1.ChangesResponse\x12A\n" +
-	"\x06Follow\x12\x19.catena.v1.ChangesRequest\x1a\x1a.catena.v1.ChangesResponse0\x01B\x18Z\x16example.com/catena/apib\x06proto3"
+	"\x06Follow\x12\x19.catena.v1.ChangesRequest\x1a\x1a.catena.v1.ChangesResponse0\x01B\x1aP\x01Z\x16example.com/catena/apib\x06proto3"
 
 var (
 	file_catena_v1_catena_proto_rawDescOnce sync.Once

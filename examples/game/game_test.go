@@ -182,6 +182,20 @@ func testLeaderboard(t *testing.T, g Game) {
 			t.Errorf("the score %d has the place %d (%v), want %d", want[0], got, err, want[2])
 		}
 	}
+
+	// The names of these keys are more than one read can count.
+	const crowd = 9000
+	for first := 0; first < crowd; first += catena.MaxOperations {
+		txn := catena.NewTxn("crowded")
+		for i := range catena.MaxOperations {
+			txn.Put(rankKey(int64(1+first+i), strings.Repeat("n", 990)), nil)
+		}
+		_, err := g.Commit(ctx, txn)
+		must(t, err)
+	}
+	if got, err := g.Rank(ctx, "crowded", 1, 2*crowd); err != nil || got != crowd {
+		t.Errorf("the last of %d has the place %d: %v", crowd, got, err)
+	}
 }
 
 func testSession(t *testing.T, g Game) {

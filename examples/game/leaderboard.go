@@ -39,9 +39,9 @@ func (g Game) Top(ctx context.Context, board string, count int) (names []string,
 // Rank returns the place of a score, or most+1 if at least that many are better.
 func (g Game) Rank(ctx context.Context, board string, score int64, most int) (int, error) {
 	better := catena.Range{Start: rankKey(score+1, ""), End: catena.Prefix("rank/").End}
-	s, err := g.Read(ctx, catena.NewQuery(board).Count(better, most))
+	count, err := g.CountUpTo(ctx, board, better, most)
 	if err != nil {
 		return 0, err
 	}
-	return s.Pages[0].Count + 1, nil
+	return count + 1, nil
 }

@@ -223,7 +223,7 @@ func (t *ticket) startRead(ctx context.Context, req *api.ReadRequest, prepaid in
 		return
 	}
 	x, lacking := t.exchange, 0
-	x.service.read(&t.place, req, x.claim.isJSON, func(size int) bool {
+	x.service.read(&t.place, req, x.claim, func(size int) bool {
 		more := max(copies*size-prepaid, 0)
 		err := t.grow(more, size)
 		if errors.Is(err, errFull) && more > smallClaim && x.awaitsMemory.CompareAndSwap(false, true) {

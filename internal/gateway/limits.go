@@ -48,6 +48,17 @@ func scanLimits(scans []*api.Scan) []int {
 	return limits
 }
 
+// checkWhole goes by the limits that the caller gave, which scanLimits may have lowered.
+func checkWhole(scans []*api.Scan, pages []catena.Page) error {
+	for i := range pages {
+		if pages[i].CutShort(int(scans[i].GetLimit())) {
+			return invalid(fmt.Errorf("scan %d is cut short after %d keys, since one read can cover no more; "+
+				"give it a lower limit, or set paged in the request and go on from each page's next", i, pages[i].Count))
+		}
+	}
+	return nil
+}
+
 // replySize is about the length of the response to a read, given the length of a text in it.
 func replySize(keys []string, s catena.Snapshot, lengthOf func(string) int) (size int) {
 	item := func(key string, v *catena.Value) {

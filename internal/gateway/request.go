@@ -75,7 +75,7 @@ func query(req *api.ReadRequest) (*catena.Query, error) {
 		return nil, invalid(err)
 	}
 	home := req.GetPartition()
-	whole, keys := catena.NewQuery(home), keysOf(req)
+	whole, keys := catena.NewQuery(home).Paged(), keysOf(req)
 	if err := eachGuard(req.GetGuards(), home, func(partition string, c catena.Condition) { whole.In(partition).Guard(c) }); err != nil {
 		return nil, err
 	}

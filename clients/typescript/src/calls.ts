@@ -3,7 +3,7 @@ import { begunAt, encodeCommit, encodeRead, encodeResolve, type Commit } from ".
 import { asValue, CatenaError, isRecorded } from "./error.js";
 import { limitMs, type Attempts, type RequestId } from "./id.js";
 import type { Dispatcher, Limit, Request } from "./net/dispatcher.js";
-import type { Query, Snapshot } from "./query.js";
+import { checkWhole, keysWanted, type Query, type Snapshot } from "./query.js";
 import type { Result } from "./txn.js";
 
 /** The cluster's calls, all under one deadline. */
@@ -38,9 +38,14 @@ export class Calls {
   }
 
   async read(partition: string, query: Query): Promise<Snapshot> {
-    const answer = await this.#dispatcher.call({ body: encodeRead(partition, query), id: undefined, inDoubt: false }, this.limit);
+    const body = encodeRead(partition, query);
+    // The caller may change the query while the read is under way.
+    const limits = query.paged === true ? undefined : query.scan?.map(keysWanted);
+    const answer = await this.#dispatcher.call({ body, id: undefined, inDoubt: false }, this.limit);
     if (answer.case !== "snapshot") throw new CatenaError("RETRYABLE", "the node's reply is not that of a read");
-    return snapshotOf(answer.value, partition);
+    const snapshot = snapshotOf(answer.value, partition);
+    if (limits) checkWhole(limits, snapshot.pages);
+    return snapshot;
   }
 
   /** The only place where the beginning of a call moves. */
@@ -55,8 +60,10 @@ export class Calls {
       } catch (error) {
         attempts.inDoubt ||= mayApply && (request.inDoubt || asValue(error).outcome === "UNKNOWN");
         attempts.answered ||= isRecorded(asValue(error)) && !request.beginAt;
-        if (attempts.inDoubt || attempts.answered || attempts.running > 1 || !attempts.isYoung || !request.beginAt) throw error;
+        const isBound = attempts.inDoubt || attempts.answered || attempts.moved || attempts.running > 1;
+        if (isBound || !attempts.isYoung || !request.beginAt) throw error;
         attempts.beganAt = request.beginAt;
+        attempts.moved = true;
       } finally {
         attempts.running--;
       }

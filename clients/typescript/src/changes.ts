@@ -78,7 +78,7 @@ export class Change extends Item {
 
 function contentOf(content: pb.Change["content"]): Content {
   if (content.case === "counter") return content.value;
-  if (content.case === "value" || content.case === "valueBytes") return Buffer.from(content.value);
+  if (content.case === "value" || content.case === "valueRaw") return Buffer.from(content.value);
   return content.case === "omitted" ? Buffer.alloc(0) : undefined;
 }
 
@@ -93,7 +93,7 @@ function transactionOf(t: pb.Transaction): Transaction {
     version: t.version,
     time: t.time ? timestampDate(t.time) : new Date(0),
     id: t.requestId.case && (t.idExpires ? { uuid: id } : { name: id }),
-    partitions: t.partitions.concat(t.partitionsBytes.map(textOf)),
+    partitions: t.partitions.concat(t.partitionsRaw.map(textOf)),
     snapshot: t.snapshot,
     expired: t.expired,
     restored: t.restored,
@@ -116,7 +116,7 @@ function startOf(from: Start): pb.ChangesRequest["from"] {
 export function requestFor(from: Start, options: FeedOptions): pb.ChangesRequest {
   const request = create(pb.ChangesRequestSchema, { from: startOf(from) });
   if ("partition" in options) request.partition = checkText("partition", options.partition);
-  if ("prefix" in options) request.under = { case: "prefixBytes", value: toBuffer("prefix", options.prefix) };
+  if ("prefix" in options) request.under = { case: "prefixRaw", value: toBuffer("prefix", options.prefix) };
   if ("share" in options) {
     const { index, of } = { ...options.share };
     if (index >>> 0 !== index || of >>> 0 !== of || of === 0) throw invalid(`there is no share ${index} of ${of}`);

@@ -91,7 +91,11 @@ export class Client {
   /** Yields a range of any size, in order. Each page has a snapshot and a timeout of its own, so a key that is moved meanwhile may show twice or never. */
   async *browse(partition: string, scan: Scan = {}, options?: CallOptions): AsyncGenerator<Item, void, undefined> {
     for (let rest = checkOptions("a scan", scan, scanOptions), left = keysWanted(scan); left > 0;) {
-      const { pages } = await this.read(partition, { scan: [{ ...rest, limit: Math.min(left, browsePage) }] }, options);
+      const { pages } = await this.read(
+        partition,
+        { scan: [{ ...rest, limit: Math.min(left, browsePage) }], paged: true },
+        options,
+      );
       const { items, next } = only(pages);
       yield* items;
       if (!next) return;

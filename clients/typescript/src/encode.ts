@@ -45,19 +45,6 @@ export function begunAt(write: Uint8Array, at: number): Uint8Array {
   return encode(request);
 }
 
-/**
- * Returns a write without its beginning, for a node that refuses that field: 0.5.0 does in a commit, and 0.6.0 in a resolve.
- * The cluster is then only quicker to call it too old. A commit whose ID must end has no such form.
- */
-export function undated(write: Uint8Array): Uint8Array | undefined {
-  const request = fromBinary(pb.CallSchema, write).request;
-  if (request.case !== "resolve" && (request.case !== "commit" || request.value.keepIdMs !== undefined)) return undefined;
-  if (request.value.beganAtMs === undefined) return undefined;
-  delete request.value.beganAtMs;
-  delete request.value.keepIdMs;
-  return encode(request);
-}
-
 function keepOf(id: RequestId, beganAt: number): { keepIdMs?: bigint; beganAtMs?: bigint } {
   if (!("name" in id)) return {};
   if (!("keepMs" in id)) return { beganAtMs: BigInt(beganAt) };
@@ -76,12 +63,12 @@ export function encodeResolve(partition: string, id: RequestId, peek: boolean, b
 }
 
 export function encodeRead(partition: string, query: Query): Uint8Array {
-  const { get = [], scan = [], guards = [] } = checkOptions("a read", query, ["get", "scan", "guards"]);
+  const { get = [], scan = [], guards = [] } = checkOptions("a read", query, ["get", "scan", "guards", "paged"]);
   const value = create(pb.ReadRequestSchema, {
     partition: checkText("partition", partition),
     // The node answers each list in turn, so the keys keep their order only in one.
     ...(get.every(isKey)
-      ? { getBytes: get.map((key) => toBuffer("key", key)) }
+      ? { getRaw: get.map((key) => toBuffer("key", key)) }
       : { getIn: get.map((key) => placeOf(key, partition)) }),
     scan: scan.map(scanOf),
     guards: guards.map((guard) => operation(guard, partition)),
@@ -124,16 +111,16 @@ function isKey(key: Bytes | Place | null): key is Bytes {
 
 function placeOf(place: Bytes | Place, home: string): pb.Place {
   const { partition, key } = isKey(place) ? { partition: home, key: place } : place;
-  return create(pb.PlaceSchema, { partition: checkText("partition", partition), subject: either("key", "keyBytes", key) });
+  return create(pb.PlaceSchema, { partition: checkText("partition", partition), subject: either("key", "keyRaw", key) });
 }
 
 function scanOf(scan: Scan & { count?: boolean; partition?: string }): pb.Scan {
   const { prefix = "", start = "", end = "" } = checkOptions("a scan", scan, [...scanOptions, "count", "partition"]);
   const limit = keysWanted(scan);
   return create(pb.ScanSchema, {
-    under: either("prefix", "prefixBytes", prefix),
-    from: either("start", "startBytes", start),
-    to: either("end", "endBytes", end),
+    under: either("prefix", "prefixRaw", prefix),
+    from: either("start", "startRaw", start),
+    to: either("end", "endRaw", end),
     limit: limit === Infinity ? 0 : limit,
     reverse: scan.reverse ?? false,
     count: scan.count ?? false,
@@ -143,7 +130,7 @@ function scanOf(scan: Scan & { count?: boolean; partition?: string }): pb.Scan {
 
 function operation(op: Operation | undefined, home: string): pb.Operation {
   if (!op?.kind) throw invalid("a condition was never set");
-  const subject = "key" in op ? either("key", "keyBytes", op.key) : { case: undefined };
+  const subject = "key" in op ? either("key", "keyRaw", op.key) : { case: undefined };
   const message: pb.Operation = { $typeName: "catena.v1.Operation", subject, action: action(op) };
   // A partition that is there but undefined must not become the home.
   if ("partition" in op && op.partition !== home) message.partition = checkText("partition", op.partition);
@@ -160,7 +147,7 @@ function operation(op: Operation | undefined, home: string): pb.Operation {
 function action(op: Operation): pb.Operation["action"] {
   switch (op.kind) {
     case "put":
-      return either("put", "putBytes", op.value);
+      return either("put", "putRaw", op.value);
     case "setCounter":
     case "add":
     case "spend":
@@ -175,20 +162,21 @@ function action(op: Operation): pb.Operation["action"] {
     case "get":
     case "persist":
     case "delete":
-    case "clearPartition":
       return { case: op.kind, value: true };
+    case "clearPartition":
+      return { case: "wipePartition", value: true };
     case "deletePrefix":
-      return either("deletePrefix", "deletePrefixBytes", op.prefix);
+      return either("deletePrefix", "deletePrefixRaw", op.prefix);
     case "move":
-      return either("moveTo", "moveToBytes", op.to);
+      return either("moveTo", "moveToRaw", op.to);
     case "exists":
       return { case: op.kind, value: op.exists };
     case "versionIs":
       return { case: op.kind, value: checkAmount("version", op.version, (n) => BigInt.asUintN(64, n)) };
     case "valueIs":
-      return either("valueIs", "valueIsBytes", op.value);
+      return either("valueIs", "valueIsRaw", op.value);
     case "rangeIs": {
-      const range = { from: either("start", "startBytes", op.start), to: either("end", "endBytes", op.end), digest: op.digest };
+      const range = { from: either("start", "startRaw", op.start), to: either("end", "endRaw", op.end), digest: op.digest };
       return { case: op.kind, value: create(pb.RangeDigestSchema, range) };
     }
   }

@@ -34,6 +34,8 @@ export class Attempts {
   inDoubt = false;
   /** A write has met the ID's outcome, or its end. */
   answered = false;
+  /** The call has taken a beginning that a shard offered. With a second it could pass the fence that was set for it. */
+  moved = false;
   /** How many are under way. */
   running = 0;
   readonly #started = performance.now();

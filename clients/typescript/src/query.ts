@@ -5,7 +5,7 @@ import { invalid } from "./error.js";
 import { rangeOptions, type Bytes, type Range } from "./input.js";
 
 export interface Scan extends Range {
-  /** The most keys to return. Without it, or with 0, there is no limit but a page's size. */
+  /** The most keys to return. Without it, or with 0, there is no limit. */
   limit?: number;
   /** Goes from the last key down. */
   reverse?: boolean;
@@ -22,10 +22,12 @@ export interface Place {
 /** Gets and scans, which one snapshot answers. */
 export interface Query {
   get?: readonly (Bytes | Place)[];
-  /** With `count`, a page has no items, and stops at 8 MiB of keys. */
+  /** With `count`, a page has no items. It can cover 8 MiB of key names. */
   scan?: readonly (Scan & { count?: boolean; partition?: string })[];
   /** Conditions that revalidate earlier reads. */
   guards?: readonly Condition[];
+  /** Says that the caller goes on from each page's `next`. Otherwise a page has its whole range or its limit, or the read is `INVALID`. */
+  paged?: boolean;
 }
 
 export interface Snapshot {
@@ -119,6 +121,15 @@ export function only<T>([answer]: readonly T[]): T {
 export function keysWanted({ limit = 0 }: Scan): number {
   if (limit >>> 0 !== limit) throw invalid(`the limit ${limit} is no whole number of 32 bits`);
   return limit || Infinity;
+}
+
+/** Throws if a page ends before both its range and its limit. */
+export function checkWhole(limits: readonly number[], pages: readonly Page[]): void {
+  for (const [i, { next, count }] of pages.entries()) {
+    if (!next || count === limits[i]) continue;
+    const advice = "use the client's scanAll, browse or count, or set paged and go on from each page's next";
+    throw invalid(`scan ${i} is cut short after ${count} keys, since one read can cover no more; ${advice}`);
+  }
 }
 
 /** Parts a scan at a page's `next`. */

@@ -107,7 +107,7 @@ export class View {
   /** A read's home is the run's if anything was read there, since that should be the busiest. Otherwise a run that reads one guest would hold keys for nothing. */
   async #read(partition: string, queryAt: (home: string) => Query): Promise<Snapshot> {
     const home = this.guards.some((guard) => guard.partition === this.#home) ? this.#home : partition;
-    const snapshot = await this.#calls.read(home, { ...queryAt(home), guards: this.guards });
+    const snapshot = await this.#calls.read(home, { ...queryAt(home), guards: this.guards, paged: true });
     if (home === this.#home) this.version = snapshot.version;
     return snapshot;
   }

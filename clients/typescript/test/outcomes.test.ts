@@ -65,6 +65,17 @@ test("a call begins again when it is asked to, unless it is in doubt", async (t)
   assert.deepEqual(times, [5n, 5n, 5n]);
 });
 
+test("a call takes one offer at most, over all its commits and runs", async (t) => {
+  const later = (beginAtMs: bigint): Reply => ({ case: "failure", value: { outcome: Outcome.TOO_OLD, beginAtMs } });
+  const replies = [later(5n), conflict, later(6n), applied];
+  const [forTxn, forUpdate] = [await fakeNode(t, replies), await fakeNode(t, replies)];
+  const [client, txn] = [new Client(forTxn.address, { timeoutMs: 60_000 }), reward().withId(namedId("order"))];
+  assert.deepEqual([await ending(client.commit(txn)), await ending(client.commit(txn))], ["CONFLICT", "TOO_OLD"]);
+  const updater = new Client(forUpdate.address, { timeoutMs: 60_000 });
+  assert.equal(await ending(updater.updateWithId("p", namedId("order"), (run) => run.add("gold", 1))), "TOO_OLD");
+  for (const { calls } of [forTxn, forUpdate]) assert.deepEqual(beginnings(calls).slice(1), [5n, 5n]);
+});
+
 function beginnings(calls: Call[]): (bigint | undefined)[] {
   return calls.flatMap(({ request }) =>
     request.case === "commit" || request.case === "resolve" ? [request.value.beganAtMs] : [],
@@ -113,16 +124,6 @@ test("a Txn takes its beginning and its doubt to any client, until it gets anoth
     beginnings(calls).map((at, _, [first]) => at === first),
     [true, true, true, false],
   );
-});
-
-test("a node of an earlier release gets a write without its beginning, unless the ID must end", async (t) => {
-  const message = "the CommitRequest has a field that this node does not know";
-  const old: Reply = { case: "failure", value: { outcome: Outcome.INVALID, message } };
-  const { address, calls } = await fakeNode(t, [old, applied, old]);
-  const client = new Client(address, { timeoutMs: 60_000 });
-  assert.equal(await ending(client.commit(reward().withId(namedId("order")))), "APPLIED");
-  assert.equal(await ending(client.commit(reward().withId(namedId("daily", { keepMs: 60_000 })))), "INVALID");
-  assert.deepEqual(beginnings(calls).map(Boolean), [true, false, true]);
 });
 
 test("a Txn remembers its doubt from one commit to the next", async (t) => {

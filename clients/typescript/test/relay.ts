@@ -29,6 +29,7 @@ interface Request {
   get: string[];
   get_in?: catena.Place[];
   scan: catena.Scan[];
+  paged?: boolean;
   runs: { saw: Look[]; ops: Op[]; then: Look[] }[];
 }
 
@@ -125,6 +126,7 @@ async function call(
     const query = {
       get: [...request.get, ...(request.get_in ?? [])],
       scan: request.scan,
+      paged: request.paged ?? false,
       guards: request.guards.map(conditionOf),
     };
     const { version, items, pages } = await client.read(partition, query, options);

@@ -63,7 +63,7 @@ func TestJSONScansOfTinyKeys(t *testing.T) {
 	r.each(sized(4, 32), sized(4, 16), func(int) error {
 		found := 0
 		for start := []byte(`""`); ; {
-			body, err := r.post(0, "/v1/read", fmt.Appendf(nil, `{"partition":%q,"scan":[{"start":%s}]}`, key(0), start))
+			body, err := r.post(0, "/v1/read", fmt.Appendf(nil, `{"partition":%q,"scan":[{"start":%s}],"paged":true}`, key(0), start))
 			var reply struct {
 				Pages []struct {
 					Items []struct{}

@@ -74,7 +74,7 @@ func (s *scanBench) expireAtOnce(keys, inPartition int) {
 	watchers.Go(func() error {
 		for time.Sleep(time.Until(deadline.Add(time.Second))); !swept.Load(); time.Sleep(10 * time.Millisecond) {
 			start, partition := time.Now(), partitionOf(rand.IntN(keys))
-			if got, err := s.client.Read(s.Context(), catena.NewQuery(partition).Scan(catena.Range{}, 1)); err != nil || len(got.Pages[0].Items) > 0 {
+			if got, err := s.client.Read(s.Context(), catena.NewQuery(partition).Paged().Scan(catena.Range{}, 1)); err != nil || len(got.Pages[0].Items) > 0 {
 				return cmp.Or(err, fmt.Errorf("a scan of %s shows a key %v after its deadline", partition, start.Sub(deadline)))
 			}
 			slowestScan = max(slowestScan, time.Since(start))

@@ -50,12 +50,12 @@ func TestAReverseScanWithoutRoomSaysWhereToGoOn(t *testing.T) {
 	for _, key := range []string{"a", "\xff"} {
 		commit(t, catena.NewTxn(p).Put(key, make([]byte, catena.MaxValueSize)))
 	}
-	crowded, err := client.Read(t.Context(), catena.NewQuery(p).Get("a").ScanReverse(all, 0).ScanReverse(all, 0))
+	crowded, err := client.Read(t.Context(), catena.NewQuery(p).Paged().Get("a").ScanReverse(all, 0).ScanReverse(all, 0))
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, page := range crowded.Pages {
-		s, err := client.Read(t.Context(), catena.NewQuery(p).Guard(page.Unchanged()).ScanReverse(catena.Range{End: page.Next}, 0))
+		s, err := client.Read(t.Context(), catena.NewQuery(p).Paged().Guard(page.Unchanged()).ScanReverse(catena.Range{End: page.Next}, 0))
 		if err != nil || page.Count != 0 || page.Next == "" || !slices.Equal(namesOf(s.Pages[0].Items), []string{"\xff"}) {
 			t.Errorf("a page of %d keys that goes on at %.9q does not lead to the last key: %v", page.Count, page.Next, err)
 		}

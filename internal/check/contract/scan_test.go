@@ -65,7 +65,7 @@ func (s *scanBench) change(count int, add func(txn *catena.Txn, n int)) {
 
 func (s *scanBench) scan(prefix string, limit, want int) time.Duration {
 	start := time.Now()
-	got, err := s.client.Read(s.Context(), catena.NewQuery(scanned).Scan(catena.Prefix(prefix), limit))
+	got, err := s.client.Read(s.Context(), catena.NewQuery(scanned).Paged().Scan(catena.Prefix(prefix), limit))
 	if err != nil {
 		s.Error(err)
 	} else if len(got.Pages[0].Items) != want {

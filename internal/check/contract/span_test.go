@@ -175,7 +175,7 @@ func TestAReadOfSeveralPartitionsPagesWithinOneReply(t *testing.T) {
 		if reads == 2*len(realms) {
 			t.Fatalf("the scans do not advance from %q", rest)
 		}
-		q := catena.NewQuery(realms[0]).Guard(guards...)
+		q := catena.NewQuery(realms[0]).Paged().Guard(guards...)
 		for realm, start := range rest {
 			q.In(realm).Scan(catena.Range{Start: start}, 0)
 		}

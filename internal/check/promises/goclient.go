@@ -39,7 +39,7 @@ func (g goRoute) send(ctx context.Context, c *call) {
 }
 
 func (g goRoute) read(ctx context.Context, c *call) {
-	query := catena.NewQuery(c.Partition)
+	query := catena.NewQuery(c.Partition).Paged()
 	for _, guard := range c.Guards {
 		query.Guard(conditionOf(guard))
 	}

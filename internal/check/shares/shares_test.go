@@ -120,7 +120,7 @@ var lasting = context.Background()
 func scans(prefix string, readers int) load {
 	return func(ctx context.Context, c *catena.Client, done *atomic.Int64) {
 		repeat(ctx, readers, done, func() error {
-			_, err := c.Read(lasting, catena.NewQuery(busy).Scan(catena.Prefix(prefix), 0))
+			_, err := c.Read(lasting, catena.NewQuery(busy).Paged().Scan(catena.Prefix(prefix), 0))
 			return err
 		})
 	}

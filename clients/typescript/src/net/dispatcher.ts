@@ -1,5 +1,4 @@
 import { errorOf } from "../decode.js";
-import { undated } from "../encode.js";
 import { CatenaError, isRecorded, type Reason } from "../error.js";
 import * as pb from "../gen/catena/v1/catena_pb.js";
 import type { RequestId } from "../id.js";
@@ -25,9 +24,6 @@ const maxPauseMs = 500;
 
 /** These wait for an operator, or answer a peek, so trying again is of no use. */
 const lasting = [pb.Reason.DISK_FULL, pb.Reason.FROZEN, pb.Reason.NOT_RESTORED, pb.Reason.NO_OUTCOME];
-
-/** How releases 0.5.0 and 0.6.0 refuse a newer request. A proxy may hide the node's release, but not this. */
-const unknownField = "Request has a field that this node does not know";
 
 /** When a call gives up. The deadline is a reading of `performance.now()`. */
 export interface Limit {
@@ -201,12 +197,6 @@ export class Dispatcher {
       return;
     }
     const { outcome, reason, message, beginAtMs } = result.value;
-    const older = outcome === pb.Outcome.INVALID && message.endsWith(unknownField) && undated(request.body);
-    if (older) {
-      request.body = older;
-      this.#enqueue(call);
-      return;
-    }
     if (beginAtMs) request.beginAt = Number(beginAtMs);
     request.inDoubt ||= outcome === pb.Outcome.UNKNOWN;
     if ((outcome !== pb.Outcome.RETRYABLE && outcome !== pb.Outcome.UNKNOWN) || lasting.includes(reason)) {

@@ -1,0 +1,10 @@
+"""Prints the bytes of the calls in a JSON file, for .ci/schema."""
+import sys
+from pathlib import Path
+
+from google.protobuf import json_format
+
+from catena.v1 import catena_pb2, catena_pb2_grpc  # noqa: F401
+
+calls = json_format.Parse(Path(sys.argv[1]).read_text(), catena_pb2.Calls())
+sys.stdout.buffer.write(calls.SerializeToString())
