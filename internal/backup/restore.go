@@ -99,6 +99,10 @@ func (r *restore) prepare(ctx context.Context) (*store.BeginRestore, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.newest().Level >= release.Level3 {
+		// A cluster below that level does this when it is upgraded.
+		begin.Earliest = r.manifest.carried().EarliestAfter(r.manifest.Level)
+	}
 	if begin.Backup = r.name; r.newest().Level == release.Level0 {
 		// There no call says when it began.
 		begin.Earliest = 0

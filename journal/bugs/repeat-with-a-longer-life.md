@@ -1,4 +1,4 @@
-# A repeat that asks for a longer life outlasts the mark (open)
+# A repeat that asks for a longer life outlasted the mark
 
 **Found by** the simulator, in the seeds 41055333, 41093206 and 41146364, among others. In each the shard's time leaps by two hours.
 
@@ -8,4 +8,6 @@
 
 **Tried.** Raising the shard's earliest call at every end, as an erasure does, stops the test's repeat. But every call that began over an hour ago is then too old on any shard where IDs end, even a first one under a new name. That would break programs of 0.6.0, so it was left out. Lengthening the mark at a replay would miss the calls that have not yet arrived, and keeping every mark would undo the point of an end.
 
-**Test.** `TestARepeatThatAsksForALongerLifeNeverRuns`, marked as expected to fail.
+**Fix.** The earliest call rises after all, when a mark is dropped or loaded: see [one fence](../one-fence.md). An old first call gets an offer, and so can still run.
+
+**Test.** `TestARepeatThatAsksForALongerLifeNeverRuns`.

@@ -8,6 +8,6 @@
 
 **Fix.** The answer stays "too old", since the resolve may be about the first use. But it now renews the mark, which stops every call that has begun. A cancellation would have barred the name for good.
 
-**Cost.** For a minute, a new call with that name must begin again. The fence lasts as long as the mark did, so it can miss a call that is over an hour late and has a longer keep than the first use.
+**Cost.** For a minute, a new call with that name must begin again. The fence first lasted as long as the mark did, and so missed late calls. It now [stays for good](../one-fence.md).
 
 **Test.** `TestAResolveThatIsTooOldStillStopsACallOnItsWay`.

@@ -51,6 +51,7 @@ func (d *database) beginEntry(now *store.Now) *execution {
 		before = last.after
 	}
 	d.noteLoss(before, now.LostIn)
+	d.noteUpgrade(before, now.Level)
 	d.draft = *before
 	d.making = execution{before: before, after: &d.draft}
 	return &d.making
@@ -87,7 +88,7 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 		return
 	}
 	known := x.after.verdict(a.id) != nil
-	if got.Status == wire.TooOld && d.mayNotTell(a, got.Message, known, now) || len(a.request.Name) > 0 && d.checkName(x, a, now, &got) {
+	if got.Status == wire.TooOld && d.mayNotTell(a, got.Message, known, now) || len(a.request.Name) > 0 && d.checkName(x, a, now, &got, wire.BeginAt(reply) != 0) {
 		a.executed, a.reply, a.entry = got.Status != wire.Retryable, reply, now.At
 		return
 	}

@@ -18,6 +18,8 @@ type names struct {
 	reused []reusedName
 	// latestBegan has the highest beginning that a call has been sent with, for each name's first request.
 	latestBegan map[*wire.Request]int64
+	// latestFence is past every call that a departure or an upgrade may have made a shard forget. It is one for all, since it moves with their ranges.
+	latestFence int64
 }
 
 // reusedName stands for all calls with it. They share the number of the first, in the book of a shard.
@@ -67,17 +69,24 @@ func (w *world) drawCallWith(name reusedName) *wire.Request {
 	}
 	wrong := pick(w.random, 0, 0, 0, pick(w.random, -2*time.Second, -300*ms, 300*ms, 2*time.Second, 59*time.Second, 61*time.Second))
 	r.Began, r.Undated = int64(w.trueTime())+wrong.Milliseconds(), w.chance(0.1)
-	r.Keep = pick[int64](w.random, 1, 1, wire.LeastKeep, pick[int64](w.random, 0, 1500, 2500))
+	r.Keep = pick[int64](w.random, 1, 1, wire.LeastKeep, w.drawLongKeep())
 	return r
 }
 
-// sendAttempts sends a call now, and again or as a resolve at any later time.
+func (w *world) drawLongKeep() int64 {
+	return pick(w.random, 0, 1500, 2500, 48*time.Hour.Milliseconds())
+}
+
+// sendAttempts sends a call now, and again or as a resolve at any later time, with any keep.
 func (w *world) sendAttempts(name reusedName, call *wire.Request) {
 	w.sendAttempt(name, *call)
 	for range w.random.IntN(4) {
 		again := *call
 		if !call.Kind.EditsID() && w.chance(0.2) {
 			again.Kind, again.Spans, again.Guards, again.Ops = wire.KindResolve, false, nil, nil
+		}
+		if !call.Kind.EditsID() && call.Began != 0 && w.chance(0.2) {
+			again.Keep = pick(w.random, 1, w.drawLongKeep())
 		}
 		w.after(w.upTo(pick(w.random, 4*w.hop, time.Second, 3*time.Second, w.faultTime)), func() { w.sendAttempt(name, again) })
 	}

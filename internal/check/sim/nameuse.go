@@ -36,6 +36,8 @@ type use struct {
 	told []caller
 	// barredUntil is when a call must have begun not to be taken for a repeat, once the ID has gone.
 	barredUntil int64
+	// offersFrom is when a call that is barred must have begun to be sure of an offer.
+	offersFrom int64
 	// gone is set once the ID is no longer remembered. earlier is the use before, which has gone.
 	gone    *departure
 	earlier *verdict
@@ -53,7 +55,8 @@ type departure struct {
 func (v *verdict) isRepeat(c caller) bool {
 	for ; v != nil; v = v.earlier {
 		made, dated := c == callerOf(v.call), c != caller{}
-		if g := v.gone; g != nil && (made && dated || g.fenced && (made || dated && (c.began < g.at || slices.Contains(v.told, c)))) {
+		sameCall := func(other caller) bool { return other.began == c.began }
+		if g := v.gone; g != nil && (made && dated || g.fenced && (sameCall(callerOf(v.call)) || dated && (c.began < g.at || slices.ContainsFunc(v.told, sameCall)))) {
 			return true
 		}
 	}
@@ -61,14 +64,13 @@ func (v *verdict) isRepeat(c caller) bool {
 }
 
 // mayAnswerRepeat reports whether a call from before an earlier departure may get the outcome of this use.
-// A plain resolve asks for just that. A call that is ahead of the clocks looks like one that began after the departure.
+// A plain resolve asks for just that.
 func (v *verdict) mayAnswerRepeat(r *wire.Request) bool {
-	c := callerOf(r)
-	return c == caller{} && r.Kind == wire.KindResolve || !v.earlier.gone.fenced || c.began >= v.earlier.gone.at
+	return callerOf(r) == caller{} && r.Kind == wire.KindResolve || !v.earlier.gone.fenced
 }
 
-// mayTurnAway reports whether a call's time lets a shard say that it cannot tell.
-func (d *database) mayTurnAway(last *verdict, r *wire.Request, now *store.Now) bool {
+// mayTurnAway reports whether a call's time lets a shard say that it cannot tell, with or without an offer.
+func (d *database) mayTurnAway(last *verdict, r *wire.Request, now *store.Now, offered bool) bool {
 	c := callerOf(r)
 	if last != nil && last.gone == nil && c == callerOf(last.call) {
 		return false
@@ -78,22 +80,27 @@ func (d *database) mayTurnAway(last *verdict, r *wire.Request, now *store.Now) b
 		return true
 	}
 	for v := last; v != nil; v = v.earlier {
-		if c.began < v.barredUntil {
+		if c.began < v.offersFrom || offered && c.began < v.barredUntil {
 			return true
 		}
 	}
-	life := time.Hour.Milliseconds()
-	if r.Keep != 0 {
-		life = max(r.Keep, wire.LeastKeep)
+	over := c.keep != 0 && c.began+max(c.keep, wire.LeastKeep) < d.latestClock()
+	forgotten := c.began < min(d.latestFence, d.latestClock()-time.Hour.Milliseconds())
+	return offered && c != caller{} && (over || forgotten || c.began > surely(now)+ids.MaxAhead.Milliseconds())
+}
+
+// noteUpgrade follows a head that is about to write its shard's first entry of level 3.
+func (d *database) noteUpgrade(before *state, level release.Level) {
+	if before.level < release.Level3 && level >= release.Level3 && before.time != 0 {
+		d.latestFence = max(d.latestFence, int64(before.time+ids.MostAhead))
 	}
-	return r.Began != 0 && (r.Began+life < d.latestClock() || r.Began > surely(now)+ids.MaxAhead.Milliseconds())
 }
 
 // surely returns the time that has come by the head's clock and by the members'.
 func surely(now *store.Now) int64 { return now.Wall.Add(-now.Doubt).UnixMilli() }
 
 // checkName holds the outcome of a call with a named ID to the name's past. It reports whether that leaves the model nothing to run.
-func (d *database) checkName(x *execution, a *attempt, now *store.Now, got *wire.Outcome) bool {
+func (d *database) checkName(x *execution, a *attempt, now *store.Now, got *wire.Outcome, offered bool) bool {
 	r, last, live := a.request, x.after.lastUse(a.id), x.after.verdict(a.id)
 	cannotRecord := x.after.frozen || now.Shortage.State >= cluster.DiskFull
 	var wrong string
@@ -110,7 +117,7 @@ func (d *database) checkName(x *execution, a *attempt, now *store.Now, got *wire
 	case got.Status == wire.TooOld || got.Reason == wire.ReasonClockAhead:
 		if last.isRepeat(callerOf(r)) {
 			d.counts[LateAttempts]++
-		} else if !d.mayTurnAway(last, r, now) {
+		} else if !d.mayTurnAway(last, r, now, offered) {
 			wrong = "the call is in time"
 		}
 		if r.Kind == wire.KindResolve && callerOf(r) == (caller{}) && last != nil && live == nil {
@@ -169,6 +176,7 @@ func (d *database) erase(x *execution, entry *store.Description, id requestID) {
 func (d *database) depart(x *execution, entry *store.Description, id requestID, barred time.Duration) {
 	v, at := *x.after.lastUse(id), int64(entry.Time)
 	v.barredUntil = max(v.barredUntil, at+barred.Milliseconds()+1, d.latestBegan[d.shard.request(id)]+1)
+	v.offersFrom, d.latestFence = max(v.offersFrom, at+1), max(d.latestFence, v.barredUntil)
 	gone := departure{at - 1, entry.Level >= release.Level2}
 	if v.gone != nil {
 		gone.at = v.gone.at
@@ -183,5 +191,6 @@ func (d *database) depart(x *execution, entry *store.Description, id requestID, 
 func (d *database) noteResolved(x *execution, id requestID) {
 	v := *x.after.lastUse(id)
 	v.barredUntil = max(v.barredUntil, d.latestClock()+ids.MaxAhead.Milliseconds()+1)
+	v.offersFrom = v.barredUntil
 	x.after.setVerdict(id, &v)
 }

@@ -177,7 +177,7 @@ func (d *database) checkPaidOnce(x *execution, guest []byte, call *wire.Request,
 	}
 	last := x.after.settled[string(guest)]
 	for s := last; s != nil; s = s.earlier {
-		if c := s.call; c.Expiring == call.Expiring && bytes.Equal(c.Name, call.Name) && bytes.Equal(c.Partition, call.Partition) && callerOf(c) == callerOf(call) {
+		if c := s.call; c.Expiring == call.Expiring && bytes.Equal(c.Name, call.Name) && bytes.Equal(c.Partition, call.Partition) && callerOf(c).began == callerOf(call).began {
 			d.failf("%v applies a second part in %s of the call %+v with the ID %x %x of %s", d.peer, guest, callerOf(c), c.Name, c.Expiring, c.Partition)
 		}
 	}

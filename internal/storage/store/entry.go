@@ -141,6 +141,7 @@ func (r *entryReader) open(payload []byte, m *meta) error {
 		}
 		r.time = decodeMillis(d)
 		r.clock, r.base = r.time+ids.Millis(d.Varint()), wire.Version(d.Uvarint())
+		m.earliest = m.earliestAt(r.level)
 		m.level, m.time = max(m.level, r.level), max(m.time, r.time)
 	default:
 		return fmt.Errorf("its format is %d, and this version knows only formats %d and %d", format, untaggedFormat, taggedFormat)

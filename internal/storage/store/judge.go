@@ -60,7 +60,7 @@ func (x *execution) shardState() ids.State {
 	m := &x.overlay.meta
 	return ids.State{
 		Time: x.shardTime(), Clock: x.clock, Edge: m.horizon.Edge, Window: ids.Millis(x.now.Window.Milliseconds()),
-		Earliest: m.earliest, Frozen: m.origin.Frozen, CancelsFrom: m.cancelsFrom(),
+		Earliest: m.earliestAt(x.header.level), Frozen: m.origin.Frozen, CancelsFrom: m.cancelsFrom(),
 	}
 }
 
@@ -75,7 +75,7 @@ func (x *execution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict []by
 			err = x.view.get(new(x.view.partition.Key(spaceNamed, r.Name)), true, &row)
 		}
 		// The end of a row can move the shard's times.
-		s.Time, s.Earliest = x.shardTime(), x.overlay.meta.earliest
+		s.Time, s.Earliest = x.shardTime(), max(s.Earliest, x.overlay.meta.earliest)
 	case x.isPastWindow(r):
 		return nil, nil
 	default:

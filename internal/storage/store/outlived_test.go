@@ -2,11 +2,11 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/knownbug"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
@@ -69,9 +69,33 @@ func TestAPartThatIsHeldAcrossTheUpgradeIsPaidOnceAfterALoss(t *testing.T) {
 	b.home.clock.Level, b.guest.clock.Level = release.Level2, release.Level2
 	b.exchange()
 	b.recoverHome(t)
-	var broken error
-	if b.send(0) == wire.Applied {
-		broken = errors.New("the guest is paid twice")
+	if status := b.send(0); status != wire.TooOld {
+		t.Errorf("the retry got the status %d", status)
 	}
-	knownbug.Shows(t, "a part that is held at level 1 and settled at level 2 leaves no trace", broken)
+}
+
+func TestNoCallFromBeforeLevel3OutlastsAnIDThatLeftNoMark(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+	r.clock.Level = release.Level1
+	r.answersWith(wire.Applied, "the first call", namedAt(r, time.Minute))
+	repeat := namedAt(r, 0)
+	r.wait(2 * time.Minute)
+	r.sweepAll()
+	r.wait(2 * time.Hour)
+	r.clock.Level = release.Level3
+	r.answersWith(wire.TooOld, "a repeat, before any entry of level 3", repeat)
+	r.write(put("k", nil))
+	r.flush()
+	r.reopen()
+	r.answersWith(wire.TooOld, "a repeat, after one", repeat)
+	r.answersWith(wire.Applied, "a new call", namedAt(r, 0))
+}
+
+func TestAShardThatBeginsAtLevel3TakesAnOldCall(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+	r.clock.Level = release.Level3
+	call := namedAt(r, 0)
+	r.wait(2 * time.Hour)
+	r.write(put("k", nil))
+	r.answersWith(wire.Applied, "the call", call)
 }

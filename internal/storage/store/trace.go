@@ -58,15 +58,23 @@ func (x *execution) lifeOf(r *request, sent int64) (life cross.Life) {
 	return life
 }
 
+// lifeIn is for the hold of a named ID. One from level 1 has none, and counts as that of an undated call.
+func lifeIn(held *cross.Hold) cross.Life {
+	if held.Life.Began != 0 {
+		return held.Life
+	}
+	return cross.Life{Began: max(time.Duration(held.Age).Milliseconds(), 1)}
+}
+
 // leaveTrace goes with a settlement. The trace outlasts every call that begins before the ID's end.
 func (x *execution) leaveTrace(held *cross.Hold) {
 	if !held.Changes() || x.header.level < release.Level2 {
 		return
 	}
 	switch trace := (request{Request: traceOf(held.Partition, held.Label)}); {
-	case held.Life.Began != 0:
-		x.log(&namedID{trace.Partition, trace.Name, namedTrace(held.Life)})
-	case len(trace.Name) == 0 && !x.isPastWindow(&trace):
+	case len(trace.Name) > 0:
+		x.log(&namedID{trace.Partition, trace.Name, namedTrace(lifeIn(held))})
+	case !x.isPastWindow(&trace):
 		x.record(&trace, &txn.Result{Outcome: wire.Outcome{Status: wire.TooOld}})
 		x.reply = x.reply[:0]
 	}
@@ -84,9 +92,9 @@ func namedTrace(life cross.Life) wire.Value {
 func TraceRow(held *cross.Hold) Row {
 	switch trace := traceOf(held.Partition, held.Label); {
 	case !held.Changes():
-	case held.Life.Began != 0:
-		return Row{NamedIDRow, trace.Partition, trace.Name, namedTrace(held.Life)}
-	case len(trace.Name) == 0:
+	case len(trace.Name) > 0:
+		return Row{NamedIDRow, trace.Partition, trace.Name, namedTrace(lifeIn(held))}
+	default:
 		return Row{ExpiringIDRow, trace.Partition, trace.Expiring[:], wire.Value{Kind: wire.Bytes, Bytes: traceVerdict}}
 	}
 	return Row{}
