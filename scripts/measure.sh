@@ -64,6 +64,7 @@ cores_of() {
   taskset -c "$load_cores" python3 -c "import os; c = sorted(os.sched_getaffinity(0)); a, b = ($1 * len(c) // $loaders, ($1 + 1) * len(c) // $loaders); print(*c[a:max(b, a + 1)], sep=',')"
 }
 
+# shellcheck disable=SC2329 # the trap calls it
 clean_up() {
   for pid in "${benches[@]}" ${probe:-}; do kill "$pid" 2>/dev/null || true; done
   crash 2>/dev/null

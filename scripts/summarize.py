@@ -14,9 +14,9 @@ def steps(result):
 
 
 def print_full(result):
-    names = dict(rate="applied_per_s", p50="p50_ms", p99="p99_ms", worst10s="worst_window_p99_ms", max="max_ms", errors="errors",
-                 cpu_us="server_cpu_us_per_trade", cores="server_cores", load_cores="client_cores", disk="disk_bytes_per_trade",
-                 writes="peer_writes_per_trade", stolen="server_cpu_stolen", audit="audit")
+    names = {"rate": "applied_per_s", "p50": "p50_ms", "p99": "p99_ms", "worst10s": "worst_window_p99_ms", "max": "max_ms", "errors": "errors",
+             "cpu_us": "server_cpu_us_per_trade", "cores": "server_cores", "load_cores": "client_cores", "disk": "disk_bytes_per_trade",
+             "writes": "peer_writes_per_trade", "stolen": "server_cpu_stolen", "audit": "audit"}
     for step in steps(result):
         print(" ", *(f"{name}={round(step[key], 2) if isinstance(step[key], float) else step[key]}" for name, key in names.items() if key in step))
         for name, call in step["calls"].items() if len(step["calls"]) > 1 else []:

@@ -34,7 +34,7 @@ for i in 1 2 3 4 9; do # host 9 is the operator's
   ip -n "$net-$i" link set eth0 up
 done
 
-operator=(ip netns exec "$net-9" env CATENA_CLUSTER=10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400
+operator=(ip netns exec "$net-9" env "CATENA_CLUSTER=10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400"
   CATENA_TLS_CA=certs/ca.crt CATENA_TLS_CERT=certs/ops.crt CATENA_TLS_KEY=certs/ops.key "$program")
 catena() { echo "\$ catena $*" >&2 && "${operator[@]}" "$@"; }
 
