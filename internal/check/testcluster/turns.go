@@ -1,0 +1,67 @@
+package testcluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// Parallel is t.Parallel for a test that starts processes. It also waits for the test's turn.
+//
+// The -parallel of `go test` limits each package alone, so all packages together would starve
+// their clusters. Turns are shared by all tests with the same temporary folder, and their number follows the cores.
+//
+// Call it first, so that the wait takes nothing from the test's own time limits. A test whose
+// subtests are parallel calls t.Parallel and leaves this to them, since it would hold a turn that they wait for.
+func Parallel(t *testing.T) {
+	t.Helper()
+	t.Parallel()
+	dir := filepath.Join(os.TempDir(), fmt.Sprint("catena-turns-", os.Getuid()))
+	for ; ; time.Sleep(100 * time.Millisecond) {
+		turn, err := takeTurn(dir, 2+runtime.NumCPU()*5/8)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if turn != nil {
+			t.Cleanup(func() { _ = turn.Close() })
+			return
+		}
+	}
+}
+
+// Long is Parallel for a test that takes more than about 10 s, which -short skips.
+func Long(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("takes more than 10 s")
+	}
+	Parallel(t)
+}
+
+// takeTurn returns one of count files in dir with its lock, or nil if all are locked. A killed test's lock ends with it.
+func takeTurn(dir string, count int) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	for i := range count {
+		// os.Open would add a line to the log of files that `go test` keeps for its cache, at every attempt.
+		path := filepath.Join(dir, strconv.Itoa(i))
+		fd, err := syscall.Open(path, syscall.O_CREAT|syscall.O_RDONLY|syscall.O_CLOEXEC, 0o600)
+		if err != nil {
+			return nil, fmt.Errorf("open %s: %w", path, err)
+		}
+		if err = syscall.Flock(fd, syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+			return os.NewFile(uintptr(fd), path), nil
+		}
+		if _ = syscall.Close(fd); !errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("lock %s: %w", path, err)
+		}
+	}
+	return nil, nil
+}
