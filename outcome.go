@@ -99,7 +99,7 @@ const (
 	ReasonOverloaded  = Reason(wire.ReasonOverloaded)  // the shard's queue is full
 	ReasonDiskFull    = Reason(wire.ReasonDiskFull)    // a node of the shard has no room for the write
 	ReasonFrozen      = Reason(wire.ReasonFrozen)      // an operator has stopped all writes
-	ReasonNotRestored = Reason(wire.ReasonNotRestored) // the cluster is closed until a restore has finished
+	ReasonNotRestored = Reason(wire.ReasonNotRestored) // the cluster is closed until a restore has finished, or has ceded to a standby
 	ReasonDeadline    = Reason(wire.ReasonDeadline)    // the time ran out, or the context or the client ended
 )
 

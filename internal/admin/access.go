@@ -18,7 +18,7 @@ func (s *Status) WithAccess(access cluster.Access) (shards int) {
 
 // Restriction names the access that says most about the cluster.
 func (s *Status) Restriction() cluster.Access {
-	for _, access := range []cluster.Access{cluster.Restoring, cluster.AwaitsRestore, cluster.Frozen} {
+	for _, access := range []cluster.Access{cluster.Ceded, cluster.Restoring, cluster.AwaitsRestore, cluster.Frozen} {
 		if s.WithAccess(access) > 0 {
 			return access
 		}
@@ -32,6 +32,8 @@ func (f *findings) access(s *Status) {
 	}
 	access := s.Restriction()
 	switch shards, all := s.WithAccess(access), len(s.Shards); {
+	case access == cluster.Ceded:
+		f.add(fmt.Sprintf("%d of %d shards serve no call, since a standby has been promoted in this cluster's place: retire this cluster, or stop the other and run `catena thaw --take-back`", shards, all))
 	case access == cluster.Restoring:
 		f.add(fmt.Sprintf("%d of %d shards serve no call, since a restore has not finished: if none is running, run the same `catena restore` again",
 			shards+s.WithAccess(cluster.AwaitsRestore), all))

@@ -150,7 +150,7 @@ func (b *backup) takeCut(ctx context.Context) error {
 	b.with(func(d *draft) {
 		d.Cut, d.Manifest = name, m
 		for _, part := range cut.Parts {
-			if d.Shards = append(d.Shards, shardDraft{}); part.Access == cluster.Frozen {
+			if d.Shards = append(d.Shards, shardDraft{}); part.Access.IsFrozen() {
 				d.Shards[part.Shard].FrozenBy = part.Switches
 			}
 		}

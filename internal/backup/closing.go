@@ -35,7 +35,7 @@ func (r *replay) allow(before int64, doubts ...error) error {
 	return nil
 }
 
-// closeArchive refuses while there is any sign that another cluster with the same data takes writes.
+// closeArchive refuses while there is any sign that another cluster with the same data takes writes, and has those that answer cede.
 // It returns the time that the standby must reach to have every write, or zero if the operator has accepted a loss.
 func (r *replay) closeArchive(ctx context.Context, to aim) (proved int64, _ error) {
 	a, isOwn := r.archive, func(heir site) bool { return heir.Cluster == r.ID }
@@ -52,7 +52,7 @@ func (r *replay) closeArchive(ctx context.Context, to aim) (proved int64, _ erro
 			err = a.watchAfter(ctx, last)
 		}
 		if err == nil {
-			proved, err = r.proveEnd(ctx, last, to.base)
+			proved, err = r.proveEnd(ctx, last, to.base, false)
 		}
 		if err == nil && !closed {
 			end := last.next()
@@ -71,20 +71,35 @@ func (r *replay) closeArchive(ctx context.Context, to aim) (proved int64, _ erro
 	}
 }
 
-func (r *replay) proveEnd(ctx context.Context, last *entry, base uint64) (proved int64, _ error) {
-	doubts, err := r.doubts(ctx, last, base)
+// proveEnd has the rivals cede only once nothing else stands in the promotion's way.
+// An earlier proof makes up for their silence, never for writes that they show.
+func (r *replay) proveEnd(ctx context.Context, last *entry, base uint64, provedBefore bool) (proved int64, _ error) {
+	var q inquiry
+	defer q.close()
+	if err := r.inquire(ctx, &q, last, base); err != nil {
+		return 0, err
+	}
+	if provedBefore && !slices.ContainsFunc(q.doubts, func(doubt error) bool { return errors.Is(doubt, errLeftBehind) }) {
+		q.doubts = nil
+	}
 	before, ending := r.furthest(), r.highestPhase() == store.Ending || r.count(store.Restored) > 0
 	if ending && before < last.Through {
-		doubts = append(doubts, errEndsShort)
+		q.doubts = append(q.doubts, errEndsShort)
 	}
-	if err != nil || len(doubts) == 0 {
-		return last.Through, err
-	}
-	// The replay reports any damage that is in its way.
-	if end, _, _ := r.reachable(ctx); end != nil && !ending {
+	if len(q.doubts) == 0 {
+		proved = last.Through
+	} else if end, _, _ := r.reachable(ctx); end != nil && !ending { // The replay reports any damage that is in its way.
 		before = max(before, end.Through)
 	}
-	return 0, r.allow(before, doubts...)
+	if err := r.allow(before, q.doubts...); err != nil {
+		return 0, err
+	}
+	for _, other := range q.rivals {
+		if err := other.cede(ctx, r.Progress); err != nil {
+			return 0, err
+		}
+	}
+	return proved, nil
 }
 
 // watchAfter looks for an entry after the last. That is the only sign of a cluster which reaches the archive, and which this command does not reach.
@@ -102,11 +117,21 @@ func (a *Archive) watchAfter(ctx context.Context, last *entry) error {
 	return nil
 }
 
+// closedError says that a standby of the archive has been promoted.
+type closedError struct {
+	archive *Archive
+	// last is an entry that has heirs.
+	last *entry
+}
+
+func (e closedError) Error() string {
+	return fmt.Sprintf("the archive %v is closed, since its standby %s has been promoted", e.archive.Target, e.last.Heirs[len(e.last.Heirs)-1].Cluster)
+}
+
 // checkOpen is for a command that would write after an entry.
 func (a *Archive) checkOpen(e *entry) error {
 	if len(e.Heirs) == 0 {
 		return nil
 	}
-	return final{fmt.Errorf("the archive %v is closed, since its standby %s has been promoted; retire this cluster, or if it is to go on, stop the other and archive this one into a new target",
-		a.Target, e.Heirs[len(e.Heirs)-1].Cluster)}
+	return final{closedError{a, e}}
 }

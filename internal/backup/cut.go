@@ -202,7 +202,7 @@ func (c *Cut) announce(id cluster.ID, notes io.Writer) *Manifest {
 // frozen counts the parts that were frozen at the cut.
 func (c *Cut) frozen() (parts int) {
 	for _, p := range c.Parts {
-		if p.Access == cluster.Frozen {
+		if p.Access.IsFrozen() {
 			parts++
 		}
 	}

@@ -56,8 +56,16 @@ type follower struct {
 type gapError struct{ error }
 
 // Follow archives the cluster until ctx ends, and then up to that moment. It returns how far the archive can be restored.
-// It waits out any failure that may pass.
+// It waits out any failure that may pass. If a standby has been promoted, it has the cluster cede.
 func (c *Cluster) Follow(ctx context.Context, o Options, r Retention) (through string, err error) {
+	through, err = c.follow(ctx, o, r)
+	if closed, is := errors.AsType[closedError](err); is {
+		err = fmt.Errorf("%w; %w", closed, c.cedeAfter(context.WithoutCancel(ctx), closed.last.Through))
+	}
+	return through, err
+}
+
+func (c *Cluster) follow(ctx context.Context, o Options, r Retention) (through string, err error) {
 	o.Patience = c.patience
 	f := &follower{Cluster: c, Retention: r, trouble: complainer{notes: o.Progress}}
 	if err := f.open(ctx, o); err != nil {

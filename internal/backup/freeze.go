@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
@@ -15,16 +16,34 @@ import (
 )
 
 // Freeze returns once every shard has committed an entry after which it records no request.
-func (c *Cluster) Freeze(ctx context.Context) error { return c.switchAll(ctx, store.Freeze) }
+func (c *Cluster) Freeze(ctx context.Context) error { return c.switchAll(ctx, store.Freeze, false) }
 
-// Thaw lets every shard take writes again. It refuses a cluster that lacks its restore, which
-// would stay closed. With withoutRestore it opens shards that await one as they are, which is empty.
-func (c *Cluster) Thaw(ctx context.Context, withoutRestore bool) error {
-	if !withoutRestore {
-		if err := c.checkRestored(ctx); err != nil {
+// Thawing says which closed shards a thaw opens, beside the frozen ones.
+type Thawing struct {
+	// WithoutRestore opens those that await a restore as they are, which is empty.
+	WithoutRestore bool
+	// TakeBack opens those that have ceded to a standby.
+	TakeBack bool
+}
+
+// Thaw lets every shard take writes again. It refuses a cluster that would stay closed.
+func (c *Cluster) Thaw(ctx context.Context, how Thawing) error {
+	seen := c.glance(ctx)
+	var access []cluster.Access
+	for i, shard := range c.newest().Shards {
+		origin, answered := seen[cluster.ShardID(i)]
+		if (origin.Ceded || !answered && shard.LastCeded) && !how.TakeBack {
+			return errCeded
+		} else if answered {
+			access = append(access, origin.Access(c.Settings.Closes(shard.ID)))
+		}
+	}
+	takeBack := how.TakeBack && c.mayCede() == nil
+	if !how.WithoutRestore {
+		if err := whyClosed(access); err != nil {
 			return err
 		}
-		return c.switchAll(ctx, store.Thaw)
+		return c.switchAll(ctx, store.Thaw, takeBack)
 	}
 	// One empty shard that is opened would spoil a restore that has begun on others.
 	access, err := c.Probe(ctx)
@@ -34,28 +53,50 @@ func (c *Cluster) Thaw(ctx context.Context, withoutRestore bool) error {
 	if slices.Contains(access, cluster.Restoring) {
 		return errRestoring
 	}
-	return c.switchAll(ctx, store.OpenEmpty)
+	return c.switchAll(ctx, store.OpenEmpty, takeBack)
 }
 
 var (
+	errCeded = errors.New("a standby has been promoted in this cluster's place, and a thaw would leave two clusters that take writes; " +
+		"if this one is to go on, stop the other for good, and add --take-back")
+	errSwitching     = errors.New("another freeze or thaw is under way")
 	errRestoring     = errors.New("the cluster is closed until its restore has finished: run the same `catena restore` again")
 	errAwaitsRestore = errors.New("the cluster is closed until it is restored: run `catena restore`, or open its empty shards for good with --without-restore")
 )
 
-// checkRestored asks only the shards that the status calls closed, so that one which is unavailable keeps no other frozen.
-func (c *Cluster) checkRestored(ctx context.Context) error {
+// glanceFor is how long shards that hang can keep a command from the others.
+const glanceFor = 2 * time.Second
+
+// glance returns the origins of the shards that answer at once.
+func (c *Cluster) glance(ctx context.Context) map[cluster.ShardID]store.Origin {
 	client := c.network.HTTPClient()
 	defer client.CloseIdleConnections()
-	shards := c.newest().Shards
-	access := make([]cluster.Access, len(shards))
-	err := parallel.Do(ctx, len(shards), shardsAtOnce, func(ctx context.Context, i int) error {
-		var origin restoreAnswer
-		if shard := cluster.ShardID(i); shards[i].Access.LacksRestore() && c.post(ctx, client, shard, nil, &origin) == nil {
-			access[i] = origin.Access(c.Settings.Closes(shard))
-		}
-		return nil
-	})
-	return cmp.Or(err, whyClosed(access))
+	ctx, cancel := context.WithTimeout(ctx, glanceFor)
+	defer cancel()
+	var (
+		asking sync.WaitGroup
+		mu     sync.Mutex
+	)
+	seen := map[cluster.ShardID]store.Origin{}
+	for _, shard := range c.AllShards() {
+		asking.Go(func() {
+			var answer restoreAnswer
+			if c.post(ctx, client, shard, nil, &answer) == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				seen[shard] = answer.Origin
+			}
+		})
+	}
+	asking.Wait()
+	return seen
+}
+
+// switchShard has a shard take a switch, unless another has come since its answer. It replaces that answer.
+func (c *Cluster) switchShard(ctx context.Context, client *http.Client, shard cluster.ShardID, kind store.SwitchKind, answer *restoreAnswer) error {
+	step := store.EncodeStep(&store.Switch{Kind: kind, After: answer.Switches}, time.Now())
+	*answer = restoreAnswer{}
+	return c.post(ctx, client, shard, step, answer)
 }
 
 // whyClosed is nil unless a shard lacks its restore.
@@ -70,30 +111,38 @@ func whyClosed(access []cluster.Access) error {
 }
 
 // switchAll also finds the shards that the command's status lacked. A frozen shard releases no range, so its answer names all that have had one from it.
-func (c *Cluster) switchAll(ctx context.Context, kind store.SwitchKind) error {
-	return c.untilAllKnown(func() (int, error) { return c.switchKnown(ctx, kind) })
+func (c *Cluster) switchAll(ctx context.Context, kind store.SwitchKind, takeBack bool) error {
+	return c.untilAllKnown(func() (int, error) { return c.switchKnown(ctx, kind, takeBack) })
 }
 
 // switchKnown returns the number of shards, going by their range tables.
-func (c *Cluster) switchKnown(ctx context.Context, kind store.SwitchKind) (int, error) {
+func (c *Cluster) switchKnown(ctx context.Context, kind store.SwitchKind, takeBack bool) (int, error) {
 	access, named := make([]cluster.Access, c.Shards), make([]int, c.Shards)
 	err := c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
-		var before, after restoreAnswer
-		if err := c.post(ctx, client, shard, nil, &before); err != nil {
+		var now restoreAnswer
+		if err := c.post(ctx, client, shard, nil, &now); err != nil {
 			return err
+		}
+		if before := now.TakenBack; takeBack {
+			if err := c.switchShard(ctx, client, shard, store.TakeBack, &now); err != nil {
+				return err
+			} else if now.Ceded || now.TakenBack == before {
+				return errSwitching
+			}
 		}
 		// A shard that a thaw would leave closed keeps its freeze, for the time after its restore.
-		if access[shard] = before.Access(c.Settings.Closes(shard)); kind == store.Thaw && access[shard].LacksRestore() {
+		if access[shard] = now.Access(c.Settings.Closes(shard)); kind == store.Thaw && access[shard].LacksRestore() {
 			return nil
+		} else if now.Ceded && kind != store.Freeze {
+			return final{errCeded}
 		}
-		step := &store.Switch{Kind: kind, After: before.Switches}
-		if err := c.post(ctx, client, shard, store.EncodeStep(step, time.Now()), &after); err != nil {
+		if err := c.switchShard(ctx, client, shard, kind, &now); err != nil {
 			return err
 		}
-		if after.Frozen != (kind == store.Freeze) || kind == store.OpenEmpty && after.Stage == store.Empty {
-			return errors.New("another freeze or thaw is under way")
+		if now.Frozen != (kind == store.Freeze) || kind == store.OpenEmpty && now.Stage == store.Empty {
+			return errSwitching
 		}
-		named[shard] = after.Shards
+		named[shard] = now.Shards
 		return nil
 	})
 	if err == nil {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/catena/internal/backup"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -22,7 +23,7 @@ func TestAFreezeAndAThawThatBothSucceedLeaveAllShardsAlike(t *testing.T) {
 			froze, thawed error
 		)
 		both.Go(func() { froze = freezer.Freeze(t.Context()) })
-		both.Go(func() { thawed = thawer.Thaw(t.Context(), false) })
+		both.Go(func() { thawed = thawer.Thaw(t.Context(), backup.Thawing{}) })
 		both.Wait()
 		if access := must(freezer.Probe(t.Context())); froze == nil && thawed == nil && len(slices.Compact(slices.Clone(access))) > 1 {
 			t.Fatalf("both succeeded, and the shards are %q", access)

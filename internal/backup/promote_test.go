@@ -146,7 +146,7 @@ func TestAHalfOpenStandbyNeedsProofOrTheOperatorsWord(t *testing.T) {
 	old.run("freeze")
 	archiver.stop()
 	backup.PromoteOneShard(t, s.heads(), dir)
-	old.run("thaw")
+	old.run("thaw", "--take-back")
 	old.tick()
 	s.refuses("takes writes, as in its shard", "promote", dir)
 	if s.spawn("promote", dir, "--accept-loss").succeeds("takes writes, as in its shard"); s.ticks() != kept {
@@ -167,7 +167,7 @@ func TestAPromotionWithProofCanBeRepeatedAfterRetire(t *testing.T) {
 	archiver.stop()
 	backup.PromoteOneShard(t, s.heads(), dir)
 	s.run("promote", dir)
-	old.run("thaw")
+	old.run("thaw", "--take-back")
 	s.refuses("takes writes, as in its shard", "promote", dir)
 	old.run("freeze")
 	old.run("retire", old.client.ClusterID())

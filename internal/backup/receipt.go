@@ -6,11 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 )
 
 // A promotion that ends with proof leaves a receipt in the archive, since a retired cluster gives no proof to a repeat.
-// The closing entry cannot serve: it comes before the shards open, and the old cluster may be thawed in between.
+// The closing entry cannot serve: it comes before the shards open, and the old cluster may be taken back in between.
 
 func (r *replay) receipt() (name string, content []byte) {
 	return "promoted-" + string(r.ID), fmt.Appendf(nil, "%s %d\n", r.archive.ID, r.furthest())
@@ -36,11 +35,5 @@ func (r *replay) proveAgain(ctx context.Context, to aim) (proved int64, _ error)
 	if err != nil {
 		return 0, err
 	}
-	doubts, err := r.doubts(ctx, last, to.base)
-	if err != nil {
-		return 0, err
-	} else if slices.ContainsFunc(doubts, func(doubt error) bool { return errors.Is(doubt, errLeftBehind) }) {
-		return 0, r.allow(r.furthest(), doubts...)
-	}
-	return r.furthest(), nil
+	return r.proveEnd(ctx, last, to.base, true)
 }

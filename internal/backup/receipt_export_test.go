@@ -5,8 +5,16 @@ import (
 	"testing"
 
 	"example.com/catena/internal/backup/target"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/store"
 )
+
+// InquireAfter looks at a frozen cluster as a promotion does, and returns the step that has it cede.
+func InquireAfter(t *testing.T, c *Cluster) (cede func() error) {
+	old := rival{c, map[cluster.ShardID]restoreAnswer{}}
+	succeed(t, old.checkFrozen(t.Context()))
+	return func() error { return old.cede(t.Context(), io.Discard) }
+}
 
 // PromoteOneShard is a promotion with proof that stops once its first shard is open.
 func PromoteOneShard(t *testing.T, c *Cluster, dir string) {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/changes"
@@ -39,80 +39,104 @@ var (
 	errLeftBehind = errors.New("it has writes that the standby would lack; run `catena backup --follow` there, stop it, and try again")
 )
 
-// doubts returns all that keeps it from proving that the archive has the last write of every other cluster, and that
-// those take no more. Only a cluster that is seen to be frozen gives that proof: any other may have been thawed since
-// the last entry. It fails if one is seen to take writes.
-func (r *replay) doubts(ctx context.Context, last *entry, base uint64) (doubts []error, _ error) {
-	for _, heir := range last.Heirs {
-		if heir.Cluster == r.ID {
-			continue
-		} else if err := r.visit(ctx, heir, func(*Cluster) error { return nil }); errors.Is(err, errWritable) {
-			return nil, fmt.Errorf("another standby of this archive has been promoted, and %w; stop it first", err)
-		}
-		doubts = append(doubts, fmt.Errorf("another standby, %s, has been promoted, and this archive has none of its writes", heir.Cluster))
-	}
-	err := r.visit(ctx, site{r.archive.Cluster, last.Servers}, func(old *Cluster) error {
-		if err := r.archive.checkHasAll(ctx, old, last, base); err != nil {
-			return fmt.Errorf("cluster is frozen, but %w", err)
-		}
-		return nil
-	})
-	if errors.Is(err, errWritable) {
-		return nil, fmt.Errorf("the old %w; freeze it, let `catena backup --follow` archive its last writes, stop that command, and try again", err)
-	} else if err != nil {
-		doubts = append(doubts, fmt.Errorf("the old %w", err))
-	}
-	return doubts, context.Cause(ctx)
+// rival is another cluster with the standby's data.
+type rival struct {
+	*Cluster
+	// frozen has the answers of the shards that were seen to be frozen.
+	frozen map[cluster.ShardID]restoreAnswer
 }
 
-// visit calls frozen if all shards of the cluster are seen to take no writes, and fails otherwise.
-func (r *replay) visit(ctx context.Context, s site, frozen func(*Cluster) error) error {
+// inquiry is what a promotion has found out about its rivals.
+type inquiry struct {
+	// doubts has all that keeps it from proving that the archive has their last writes, and that they can be made to take no more.
+	doubts []error
+	// rivals has those that answer, and whose place the standby takes.
+	rivals []rival
+}
+
+func (q *inquiry) close() {
+	for _, other := range q.rivals {
+		other.operator.Close()
+	}
+}
+
+// inquire changes nothing. It fails if a rival is seen to take writes.
+func (r *replay) inquire(ctx context.Context, q *inquiry, last *entry, base uint64) error {
+	into := q
+	for _, heir := range last.Heirs {
+		if heir.Cluster == r.ID {
+			// Those that follow have taken this standby's place, and do not cede to it.
+			into = new(inquiry)
+			defer into.close()
+			continue
+		} else if _, err := r.visit(ctx, into, heir); errors.Is(err, errWritable) {
+			return fmt.Errorf("another standby of this archive has been promoted, and %w; stop it first", err)
+		}
+		q.doubts = append(q.doubts, fmt.Errorf("another standby, %s, has been promoted, and this archive has none of its writes", heir.Cluster))
+	}
+	old, err := r.visit(ctx, q, site{r.archive.Cluster, last.Servers})
+	if errors.Is(err, errWritable) {
+		return fmt.Errorf("the old %w; freeze it, let `catena backup --follow` archive its last writes, stop that command, and try again", err)
+	} else if err != nil {
+		q.doubts = append(q.doubts, fmt.Errorf("the old %w", err))
+	} else if err := r.archive.checkHasAll(ctx, old, last, base); err != nil {
+		q.doubts = append(q.doubts, fmt.Errorf("the old cluster is frozen, but %w", err))
+	} else if err := old.mayCede(); err != nil {
+		q.doubts = append(q.doubts, fmt.Errorf("the old cluster still answers reads, and any thaw would open it: %w", err))
+	}
+	return context.Cause(ctx)
+}
+
+// visit adds a cluster that answers to the inquiry. It fails unless all its shards are seen to take no writes.
+func (r *replay) visit(ctx context.Context, q *inquiry, s site) (*Cluster, error) {
 	if len(s.Servers) == 0 {
-		return errors.New("cluster's addresses are not in the archive's last entry; `catena backup --follow` of this release adds them")
+		return nil, errors.New("cluster's addresses are not in the archive's last entry; `catena backup --follow` of this release adds them")
 	}
 	operator := admin.NewPinnedClient(r.network, s.Servers, s.Cluster)
-	defer operator.Close()
 	other, err := Connect(ctx, r.network, operator, r.patience)
 	if err == nil {
-		err = other.checkFrozen(ctx)
+		found := rival{other, map[cluster.ShardID]restoreAnswer{}}
+		q.rivals = append(q.rivals, found)
+		err = found.checkFrozen(ctx)
+	} else {
+		operator.Close()
 	}
 	switch answer, answers := errors.AsType[*seeds.Mismatch](err); {
-	case err == nil:
-		return frozen(other)
-	case errors.Is(err, errWritable):
-		return err
+	case err == nil || errors.Is(err, errWritable):
+		return other, err
 	case answers && answer.Retired:
-		return fmt.Errorf("cluster %s is retired, and no longer tells whether the archive has its last writes", s.Cluster)
+		return nil, fmt.Errorf("cluster %s is retired, and no longer tells whether the archive has its last writes", s.Cluster)
 	}
-	return fmt.Errorf("cluster %s may have later writes, and may still take some, so retire it if it is ever back: %w", s.Cluster, err)
+	return nil, fmt.Errorf("cluster %s may have later writes, and may still take some, so retire it if it is ever back: %w", s.Cluster, err)
 }
 
 // checkFrozen asks all shards at once, so that those which hang hide no other.
-func (c *Cluster) checkFrozen(ctx context.Context) error {
+func (c rival) checkFrozen(ctx context.Context) error {
 	client := c.network.HTTPClient()
 	defer client.CloseIdleConnections()
 	var (
-		silent   atomic.Int64
-		unlisted atomic.Bool
+		mu       sync.Mutex
+		unlisted bool
 	)
 	err := parallel.Do(ctx, c.Shards, c.Shards, func(ctx context.Context, i int) error {
 		var answer restoreAnswer
 		err := c.persist(ctx, func() error { return c.post(ctx, client, cluster.ShardID(i), nil, &answer) })
 		writable := !answer.Frozen
 		if status := c.newest(); err != nil {
-			silent.Add(1)
-			writable = status.Current && status.Shards[i].Available && status.Shards[i].Access != cluster.Frozen
-		} else if answer.Shards > c.Shards {
-			unlisted.Store(true)
+			writable = status.Current && status.Shards[i].Available && !status.Shards[i].Access.IsFrozen()
+		} else if answer.Frozen {
+			mu.Lock()
+			defer mu.Unlock()
+			c.frozen[cluster.ShardID(i)], unlisted = answer, unlisted || answer.Shards > c.Shards
 		}
 		if writable {
 			return fmt.Errorf("cluster %s %w, as in its shard %d at %s", c.ID, errWritable, i, c.newest().HeadAddress(cluster.ShardID(i)))
 		}
 		return nil
 	})
-	if err == nil && silent.Load() > 0 {
-		return fmt.Errorf("%d of its %d shards do not answer", silent.Load(), c.Shards)
-	} else if err == nil && unlisted.Load() {
+	if silent := c.Shards - len(c.frozen); err == nil && silent > 0 {
+		return fmt.Errorf("%d of its %d shards do not answer", silent, c.Shards)
+	} else if err == nil && unlisted {
 		return errors.New("its status lacks some of its shards")
 	}
 	return err

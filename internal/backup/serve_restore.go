@@ -77,7 +77,7 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 	default:
 		transport.Audit(r.Context(), auditName(step), "shard", shard)
 	}
-	if step, is := step.(*store.Switch); is && step.Kind != store.Freeze {
+	if step, is := step.(*store.Switch); is && step.Kind != store.Freeze && step.Kind != store.Cede {
 		end, err := s.BeginThaw()
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -120,8 +120,13 @@ func auditName(step store.Record) string {
 	case *store.FinishRestore, *store.FinishReplay:
 		return "finish-restore"
 	case *store.Switch:
-		if step.Kind == store.Freeze {
+		switch step.Kind {
+		case store.Freeze:
 			return "freeze"
+		case store.Cede:
+			return "cede"
+		case store.TakeBack:
+			return "take-back"
 		}
 		return "thaw"
 	}

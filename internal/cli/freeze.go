@@ -22,13 +22,14 @@ func (c *freezeCommand) Run(ctx context.Context, console *Console) error {
 
 type thawCommand struct {
 	WithoutRestore bool `env:"-" help:"Also open the empty shards of a cluster that was started with --await-restore. It then takes no restore."`
+	TakeBack       bool `env:"-" help:"Also open a cluster in whose place a standby has been promoted. Stop that one for good first: this cluster has none of its writes."`
 
 	clusterFlags `embed:""`
 }
 
 func (c *thawCommand) Run(ctx context.Context, console *Console) error {
 	return c.withHeads(ctx, func(heads *backup.Cluster) error {
-		if err := heads.Thaw(ctx, c.WithoutRestore); err != nil {
+		if err := heads.Thaw(ctx, backup.Thawing{WithoutRestore: c.WithoutRestore, TakeBack: c.TakeBack}); err != nil {
 			return err
 		}
 		console.confirm("thawed the %d shards of cluster %s", heads.Shards, heads.ID)

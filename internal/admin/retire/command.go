@@ -175,7 +175,7 @@ func mayBegin(s *admin.Status) error {
 	switch {
 	case !s.Current || s.Rebuild != nil:
 		return errors.New("only the membership service knows all of the cluster's servers, and it is not working; see `catena status`")
-	case s.WithAccess(cluster.Frozen) == 0 || slices.ContainsFunc(s.Shards, takesWrites):
+	case s.WithAccess(cluster.Frozen)+s.WithAccess(cluster.Ceded) == 0 || slices.ContainsFunc(s.Shards, takesWrites):
 		return fmt.Errorf("%w: the cluster is not frozen, so it may be in use; run `catena freeze` first", errRefused)
 	}
 	return nil

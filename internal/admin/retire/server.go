@@ -57,6 +57,8 @@ func (l *Live) Routes(mux *http.ServeMux) {
 				return nil, err
 			}
 			r.add(more)
+			// The server may stop before the handler returns.
+			transport.Audit(request.Context(), "retire", "cluster", r.Cluster)
 			return nil, l.obey(r)
 		}))
 	}

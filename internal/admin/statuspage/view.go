@@ -152,6 +152,8 @@ func (v *view) judge() {
 		v.Verdict, v.Tone = "No word from the membership service", "bad"
 	case len(stuck) > 0:
 		v.Verdict, v.Tone = "Some shards take no writes", "bad"
+	case s.Restriction() == cluster.Ceded:
+		v.Verdict, v.Tone = "Closed: a standby has taken its place", "bad"
 	case s.Restriction().LacksRestore():
 		v.Verdict, v.Tone = "Closed until a restore has finished", "bad"
 	case s.Restriction() == cluster.Frozen:

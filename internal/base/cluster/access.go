@@ -10,6 +10,8 @@ const (
 	Unrestricted Access = ""
 	// Frozen answers reads and repeats recorded outcomes, and records nothing new.
 	Frozen Access = "frozen"
+	// Ceded is frozen and serves no call, since a standby has been promoted in the cluster's place.
+	Ceded Access = "ceded"
 	// AwaitsRestore serves no call, since the cluster was founded to take a backup.
 	AwaitsRestore Access = "awaits_restore"
 	// Restoring serves no call, since it has only part of a backup.
@@ -17,6 +19,9 @@ const (
 	// Surveying serves no call until all other shards have told it their ranges, since it may have lost entries. Only reports have it.
 	Surveying Access = "surveying"
 )
+
+// IsFrozen reports whether a freeze keeps the shard from recording requests.
+func (a Access) IsFrozen() bool { return a == Frozen || a == Ceded }
 
 // LacksRestore reports whether the shard serves no call until a restore has finished.
 func (a Access) LacksRestore() bool { return a == AwaitsRestore || a == Restoring }
@@ -28,4 +33,5 @@ type Switch string
 const (
 	SwitchedToFrozen Switch = "frozen"
 	SwitchedToThawed Switch = "thawed"
+	SwitchedToCeded  Switch = "ceded"
 )

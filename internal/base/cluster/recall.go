@@ -7,13 +7,14 @@ type Recollection struct {
 	Opened     Epoch  `json:"opened,omitzero"`
 	Switches   uint64 `json:"switches,omitzero"`
 	LastFrozen bool   `json:"last_frozen,omitzero"`
+	LastCeded  bool   `json:"last_ceded,omitzero"`
 }
 
 // Recall returns one for each shard, in order.
 func (m *Map) Recall() []Recollection {
 	all := make([]Recollection, len(m.Shards))
 	for id, c := range m.Shards {
-		all[id] = Recollection{Opened: c.LastOpened(), Switches: c.Switches, LastFrozen: c.LastFrozen}
+		all[id] = Recollection{Opened: c.LastOpened(), Switches: c.Switches, LastFrozen: c.LastFrozen, LastCeded: c.LastCeded}
 	}
 	return all
 }

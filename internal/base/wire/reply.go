@@ -51,7 +51,7 @@ const (
 	ReasonDeadline                       // the request's time ran out while it was queued
 	ReasonDiskFull                       // a member of the chain has no room; the message names it
 	ReasonFrozen                         // an operator has stopped all writes
-	ReasonNotRestored                    // the shard serves no call until a restore has finished
+	ReasonNotRestored                    // the shard serves no call until a restore has finished, or has ceded to a standby
 	ReasonMoved                          // the shard does not own the partition; see AppendMoved
 	ReasonLongAnswer                     // the read needs another connection; see AskForShortAnswers
 	ReasonHeld                           // a commit over several partitions holds what the read names; see Queue

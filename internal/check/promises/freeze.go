@@ -59,10 +59,10 @@ func (n *nemesis) amidCrash(command step) step {
 }
 
 // insistOn repeats a freeze or a thaw until it succeeds.
-func (n *nemesis) insistOn(kind string) step {
+func (n *nemesis) insistOn(kind string, flags ...string) step {
 	return func() error {
 		for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
-			if err := n.attempt(kind, patience); err == nil || time.Now().After(deadline) {
+			if err := n.attempt(kind, patience, flags...); err == nil || time.Now().After(deadline) {
 				n.frozen = kind == freezeCall
 				return err
 			}
@@ -71,15 +71,29 @@ func (n *nemesis) insistOn(kind string) step {
 }
 
 // attempt runs a freeze or a thaw once, and records it.
-func (n *nemesis) attempt(kind string, limit time.Duration) error {
+func (n *nemesis) attempt(kind string, limit time.Duration, flags ...string) error {
 	c := &call{Kind: kind, Via: "command", Start: n.load.now(), Reply: reply{Outcome: applied}}
-	_, err := n.toolWithin(limit, kind)
+	_, err := n.toolWithin(limit, append([]string{kind}, flags...)...)
 	if err != nil {
 		c.Reply = reply{Outcome: unknown, Message: err.Error()}
 	}
 	n.load.finish(c)
 	n.load.logf("%s: %s %.200q", kind, c.Reply.Outcome, c.Reply.Message)
 	return err
+}
+
+// demandCeded tries a thaw, after which no shard may answer a read.
+func (n *nemesis) demandCeded() error {
+	if _, err := n.toolWithin(patience, thawCall); err == nil {
+		return errors.New("a thaw has opened a cluster whose standby is promoted")
+	}
+	for i := range 8 * shards {
+		client := n.load.clients[i%len(n.load.clients)].client
+		if _, err := client.Get(n.ctx, fmt.Sprint(n.load.prefix, "probe-", i), "n"); err == nil {
+			return errors.New("a cluster whose standby is promoted has answered a read")
+		}
+	}
+	return nil
 }
 
 // probeFrozen demands that every shard answers a read, and tells a write that it is frozen.

@@ -157,7 +157,7 @@ func (r *restorer) switchOver() error {
 				return err
 			}
 			return r.load.inspect(standby, viaStandby, span{r.load.now(), r.load.now()})
-		}, r.insistOn(thawCall))
+		}, r.demandCeded, r.insistOn(thawCall, "--take-back"))
 	})
 }
 

@@ -192,6 +192,8 @@ func allEnded(processes []*Process) bool {
 
 func describeAccess(access []cluster.Access) string {
 	switch {
+	case slices.Contains(access, cluster.Ceded):
+		return "serve no call, since a standby has been promoted in their place"
 	case slices.ContainsFunc(access, cluster.Access.LacksRestore):
 		return "wait for `catena restore`"
 	case slices.Contains(access, cluster.Frozen):

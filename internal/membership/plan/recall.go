@@ -13,7 +13,7 @@ func (r *ShardRecord) recall(callers []caller) {
 		known := c.Recalled[r.Config.Shard]
 		r.Config.Follows = max(r.Config.Follows, known.Opened)
 		if c.Since > newest {
-			newest, r.Config.Switches, r.Config.LastFrozen = c.Since, known.Switches, known.LastFrozen
+			newest, r.Config.Switches, r.Config.LastFrozen, r.Config.LastCeded = c.Since, known.Switches, known.LastFrozen, known.LastCeded
 		}
 	}
 }

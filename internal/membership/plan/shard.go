@@ -103,12 +103,15 @@ func (p *Planner) noteSwitch(s *shard) {
 		return
 	}
 	head, _ := s.report(s.members[0])
-	known, frozen := &s.record.Config, head.Switch == cluster.SwitchedToFrozen
+	known, ceded := &s.record.Config, head.Switch == cluster.SwitchedToCeded
+	frozen := ceded || head.Switch == cluster.SwitchedToFrozen
 	if head.Switch == "" || 0 < head.Switches && head.Switches < known.Switches {
 		return
 	}
-	if head.Switches != known.Switches || frozen != known.LastFrozen {
-		p.edit(s, func(r *ShardRecord) { r.Config.Switches, r.Config.LastFrozen = head.Switches, frozen })
+	if head.Switches != known.Switches || frozen != known.LastFrozen || ceded != known.LastCeded {
+		p.edit(s, func(r *ShardRecord) {
+			r.Config.Switches, r.Config.LastFrozen, r.Config.LastCeded = head.Switches, frozen, ceded
+		})
 	}
 }
 

@@ -45,6 +45,8 @@ func (r *replica) withAccess(report cluster.Report) cluster.Report {
 		report.Access = cluster.Surveying
 	}
 	switch report.Switches = origin.Switches; {
+	case origin.Ceded:
+		report.Switch = cluster.SwitchedToCeded
 	case origin.Frozen:
 		report.Switch = cluster.SwitchedToFrozen
 	case origin.Switches > 0:
@@ -66,7 +68,9 @@ func (r *replica) redoSwitches() {
 	}
 	origin := r.store.Origin()
 	step := store.Switch{Kind: store.Thaw, After: origin.Switches}
-	if config.LastFrozen || origin.Frozen {
+	if config.LastCeded {
+		step.Kind = store.Cede
+	} else if config.LastFrozen || origin.Frozen {
 		step.Kind = store.Freeze
 	}
 	for ; step.After < known; step.After++ {

@@ -52,7 +52,7 @@ func (c *Command) checkUnrestricted(ctx context.Context, view *admin.Overview) e
 	shards := view.Status.Shards
 	silences := make([]error, len(shards))
 	err := parallel.Do(ctx, len(shards), quota.OpenFiles().Questions(), func(ctx context.Context, i int) error {
-		if reported := shards[i].Access; reported != cluster.Frozen && !reported.LacksRestore() {
+		if reported := shards[i].Access; !reported.IsFrozen() && !reported.LacksRestore() {
 			return nil
 		}
 		status, err := c.tell(ctx, view, cluster.ShardID(i), replica.MoveOrder{})

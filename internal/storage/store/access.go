@@ -2,6 +2,7 @@ package store
 
 import (
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -12,6 +13,8 @@ func (r restriction) Error() string {
 	switch cluster.Access(r) {
 	case cluster.Frozen:
 		return "the cluster is frozen, and takes no writes until `catena thaw`"
+	case cluster.Ceded:
+		return "a standby has been promoted in this cluster's place, so this one serves no call; use the new cluster"
 	case cluster.Access(lockedOut):
 		return "the partition is closed until `catena restore --partition` has finished"
 	case cluster.AwaitsRestore:
@@ -20,6 +23,7 @@ func (r restriction) Error() string {
 	return "the cluster is closed until its restore has finished"
 }
 
+// reason is ReasonFrozen only where recorded outcomes still replay, since a client concludes from it that its ID has none.
 func (r restriction) reason() wire.Reason {
 	if cluster.Access(r) == cluster.Frozen {
 		return wire.ReasonFrozen
@@ -42,6 +46,8 @@ func (o *Origin) Access(awaitRestore bool) cluster.Access {
 		return cluster.Restoring
 	case o.Stage == Empty && awaitRestore:
 		return cluster.AwaitsRestore
+	case o.Ceded:
+		return cluster.Ceded
 	case o.Frozen:
 		return cluster.Frozen
 	}
@@ -60,6 +66,10 @@ const (
 	Thaw
 	// OpenEmpty is a Thaw after which the shard takes no restore, and so awaits none.
 	OpenEmpty
+	// Cede is a Freeze that stops reads too, since a standby takes the cluster's place. No other kind but TakeBack changes a ceded shard.
+	Cede
+	// TakeBack leaves a ceded shard frozen, and any other as it is. It notes its time in both.
+	TakeBack
 )
 
 // Switch is the record that changes a shard's access, if exactly After others have. Each counts, even if it
@@ -82,9 +92,16 @@ func (s *Switch) decode(body *wire.Decoder) {
 
 // check fails the decoder that the record came from, unless its kind is known.
 func (s *Switch) check(from *wire.Decoder) {
-	if s.Kind < Freeze || s.Kind > OpenEmpty {
+	if s.Kind < Freeze || s.Kind > TakeBack {
 		from.Fail()
 	}
+}
+
+func (s *Switch) admit(x *execution) (done bool, _ error) {
+	if s.Kind < Cede {
+		return false, nil
+	}
+	return false, x.header.level.Allows("ceding to a standby", release.Level3)
 }
 
 func (s *Switch) apply(r *entryReader) {
@@ -92,25 +109,36 @@ func (s *Switch) apply(r *entryReader) {
 	if s.After != o.Switches {
 		return
 	}
-	if o.Frozen {
-		r.meta.resume()
-	}
-	o.Switches, o.Frozen = o.Switches+1, s.Kind == Freeze
-	if s.Kind == OpenEmpty {
-		o.use()
+	switch o.Switches++; {
+	case s.Kind == TakeBack:
+		o.Ceded, o.TakenBack = false, r.meta.time
+	case !o.Ceded:
+		if o.Frozen {
+			r.meta.resume()
+		}
+		o.Frozen, o.Ceded = s.Kind == Freeze || s.Kind == Cede, s.Kind == Cede
+		if s.Kind == OpenEmpty {
+			o.use()
+		}
 	}
 }
 
 func (o *Origin) appendSwitches(b []byte) []byte {
 	last := Switch{Thaw, o.Switches}
-	if o.Frozen {
+	if o.Ceded {
+		last.Kind = Cede
+	} else if o.Frozen {
 		last.Kind = Freeze
 	}
-	return last.append(b)
+	return appendUnlessZero(last.append(b), uint64(o.TakenBack))
 }
 
+// decodeSwitches reads all that is left.
 func (o *Origin) decodeSwitches(d *wire.Decoder) {
 	var last Switch
 	last.decode(d)
-	o.Frozen, o.Switches = last.Kind == Freeze, last.After
+	o.Frozen, o.Ceded, o.Switches = last.Kind == Freeze || last.Kind == Cede, last.Kind == Cede, last.After
+	if d.More() {
+		o.TakenBack = decodeMillis(d)
+	}
 }

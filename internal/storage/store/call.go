@@ -159,7 +159,8 @@ func (s *Shard) parse(w *scratch, r *request, call *Call, read bool, shards int)
 	if read {
 		state = &s.applied
 	}
-	if access := s.accessIn(state); access.LacksRestore() {
+	// A ceded shard still settles its holds.
+	if access := s.accessIn(state); access.LacksRestore() || access == cluster.Ceded && !call.isErrand() {
 		return restriction(access)
 	}
 	if err := r.Decode(call.Request); err != nil {

@@ -66,6 +66,8 @@ func (x *execution) hold(r *request, m *cross.Message) error {
 	switch {
 	case x.view.call.turn.Expired:
 		return errHeld
+	case x.overlay.meta.origin.Ceded:
+		return restriction(cluster.Ceded)
 	case r.Kind != wire.KindRead && x.overlay.meta.origin.Frozen:
 		return restriction(cluster.Frozen)
 	case r.Kind != wire.KindRead && x.now.Shortage.bars(r):

@@ -35,6 +35,9 @@ type Origin struct {
 	// Frozen says that the shard records no request. Switches counts the freezes and thaws.
 	Frozen   bool   `json:"frozen,omitempty"`
 	Switches uint64 `json:"switches,omitempty"`
+	// Ceded says that it is frozen and serves no read either. TakenBack is the time of the last TakeBack.
+	Ceded     bool       `json:"ceded,omitempty"`
+	TakenBack ids.Millis `json:"taken_back_ms,omitempty"`
 }
 
 // Origin returns the origin as of the last entry applied.
