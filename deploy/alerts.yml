@@ -85,7 +85,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The disk of {{ $labels.instance }} is full"
-          description: "Its chains refuse writes that add data. Delete data, or add space or a node."
+          description: "Its chains refuse writes that add data. Delete data, or add space or a node. catena status says if an archive is the cause."
       - alert: CatenaDiskFillsSoon
         expr: catena_disk_low == 1 and catena_disk_full == 0 and predict_linear(catena_disk_room_bytes[1h], 6 * 3600) < 0
         for: 5m
@@ -114,6 +114,14 @@ groups:
         annotations:
           summary: "The archive lacks the last {{ $value | humanizeDuration }}"
           description: "See what catena backup --follow says, or start it again."
+      - alert: CatenaArchiveBacklog
+        # Unlike the rule above, this also sees the slower of two archives.
+        expr: max(catena_cluster_archives_behind) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The disks fill with changes that an archive lacks"
+          description: "Writes stop when a disk is full. Bring catena backup --follow back. catena feed lists the archives, and the command that gives one up."
       - alert: CatenaArchiveDamaged
         expr: time() - (max(max_over_time(catena_archive_damage_timestamp_seconds[1d])) > 0) < 86400
         labels: {severity: ticket}

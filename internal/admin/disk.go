@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 )
 
@@ -96,6 +97,17 @@ func (s *Status) OutOfRoom() (shards int) {
 	return shards
 }
 
+// ArchivesBehind lists those that are furthest behind in any shard.
+func (s *Status) ArchivesBehind() (archives []changes.ArchiveID) {
+	for _, shard := range s.Shards {
+		if shard.Backlog {
+			archives = append(archives, changes.ArchiveID(shard.Archive))
+		}
+	}
+	slices.Sort(archives)
+	return slices.Compact(archives)
+}
+
 func (f *findings) disks(s *Status) {
 	about := func(state cluster.DiskState, condition, advice string) {
 		switch names := s.NodesWithDisk(state); len(names) {
@@ -111,4 +123,9 @@ func (f *findings) disks(s *Status) {
 	about(cluster.DiskOverfull, "so full that deletes of single keys wait for merges", "delete by prefix, or add space or a node")
 	about(cluster.DiskFull, "full", remedy)
 	about(cluster.DiskLow, "nearly full", remedy)
+	if len(s.NodesWithDisk(cluster.DiskLow, cluster.DiskFull, cluster.DiskOverfull, cluster.DiskExhausted)) > 0 {
+		for _, archive := range s.ArchivesBehind() {
+			f.add(archive.Remedy())
+		}
+	}
 }

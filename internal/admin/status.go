@@ -149,6 +149,9 @@ type Shard struct {
 	Benched cluster.NodeName `json:"benched,omitempty"`
 	// Access is set while the shard turns calls away on an operator's word. It may be available and whole all the same.
 	Access cluster.Access `json:"access,omitempty"`
+	// Backlog says that it keeps changes for an archive which is behind, and Archive is the ID of that, if it is known.
+	Backlog bool   `json:"backlog,omitempty"`
+	Archive string `json:"backlog_archive,omitempty"`
 	// LastFrozen says that the last of its freezes and thaws was a freeze, even if it has lost that with its data.
 	LastFrozen bool `json:"last_frozen,omitempty"`
 	// LastCeded says that this freeze was for a standby that has taken the cluster's place.

@@ -3,9 +3,13 @@ package backup_test
 import (
 	"crypto/rand"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"example.com/catena"
+	"example.com/catena/internal/backup"
+	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -19,6 +23,8 @@ func TestTheFeedKeepsBeyondItsSizeWhatAnArchiverHasYetToTake(t *testing.T) {
 		s.run("feed", "--keep", "1h", "--size", "1MiB")
 	}
 	kept.archiveTo(dir).stop()
+	// An archive that keeps up must not speak for the one that is away.
+	kept.archiveTo(filepath.Join(t.TempDir(), "other"))
 	held := func(s *site) int64 { return must(s.heads().Feed(t.Context(), nil))[0].Bytes }
 	ticks, at := kept.tick()
 
@@ -41,6 +47,11 @@ func TestTheFeedKeepsBeyondItsSizeWhatAnArchiverHasYetToTake(t *testing.T) {
 		t.Fatalf("the feed has only %d bytes of what the archive lacks", bytes)
 	}
 
+	eventually(t, "the status names the archive", func() bool {
+		status, err := kept.Status(t.Context())
+		return err == nil && slices.Contains(status.ArchivesBehind(), changes.ArchiveID(backup.IDOfArchive(t, dir)))
+	})
+
 	archiver := kept.spawn("backup", "--follow", dir)
 	eventually(t, "the feed drops what is archived", func() bool { return held(kept) <= size })
 	kept.awaitMetric("archive", at)
@@ -49,4 +60,19 @@ func TestTheFeedKeepsBeyondItsSizeWhatAnArchiverHasYetToTake(t *testing.T) {
 	if s.run("restore", dir, "--at", stamp(at)); s.ticks() != ticks {
 		t.Errorf("the restore has %d ticks of %d", s.ticks(), ticks)
 	}
+}
+
+func TestAFifthArchiveIsRefusedUntilAnotherIsReleased(t *testing.T) {
+	t.Parallel()
+	s, first, archiver := archived(t, 1)
+	for range 3 {
+		s.archiveTo(filepath.Join(t.TempDir(), "archive"))
+	}
+	eventually(t, "each has its slot", func() bool { return strings.Count(s.run("feed"), "--release") == 4 })
+	fifth := filepath.Join(t.TempDir(), "archive")
+	s.refuses("for 4 archives already", "backup", "--follow", fifth)
+	s.refuses("is not the ID of an archive", "feed", "--release", first)
+	archiver.stop()
+	s.run("feed", "--release", backup.IDOfArchive(t, first))
+	s.archiveTo(fifth)
 }

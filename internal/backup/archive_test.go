@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/check/teststore"
 	"example.com/catena/internal/cli/launch"
@@ -233,7 +234,8 @@ func TestAnArchiveWithAGapRefusesOnlyTheTimesInIt(t *testing.T) {
 	follower := standby.follow(dir)
 
 	_, inGap := old.tick()
-	old.run("feed", "--off")
+	old.refuses("would get a gap", "feed", "--off")
+	old.run("feed", "--off", "--release", backup.IDOfArchive(t, dir))
 	old.refuses("needs the change feed", "backup", "--follow", dir)
 	old.run("feed", "--keep", "1h")
 	archiver = old.archiveTo(dir)

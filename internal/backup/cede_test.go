@@ -74,7 +74,7 @@ func TestAThawSinceTheProofFailsThePromotion(t *testing.T) {
 	old.run("freeze")
 	cede := backup.InquireAfter(t, old.heads())
 	old.run("thaw")
-	old.tick()
+	old.commit(catena.NewTxn("p").Add("gold", 1))
 	old.run("freeze")
 	if err := cede(); err == nil || !strings.Contains(err.Error(), "has not ceded") {
 		t.Fatalf("the cluster has a write that no proof covers, and the promotion gets %v", err)

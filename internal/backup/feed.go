@@ -8,14 +8,17 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/storage/store"
 )
 
 // Feed changes every shard's change feed, unless to is nil, and returns what each has then.
-// Zero settings turn it off. Otherwise a Keep or a Size of zero stays as it is.
+// Zero settings turn it off, unless it keeps changes for an archive. Otherwise a Keep or a Size of zero stays as it is.
 func (c *Cluster) Feed(ctx context.Context, to *changes.Settings) ([]changes.Reach, error) {
 	if err := c.newest().Level.Allows("the change feed", release.Level1); err != nil {
 		return nil, err
@@ -54,6 +57,53 @@ func (c *Cluster) Feed(ctx context.Context, to *changes.Settings) ([]changes.Rea
 	return reaches, nil
 }
 
+// maxArchives bounds the slots that each shard stores.
+const maxArchives = 4
+
+// Archives returns those that any shard keeps changes for, the one furthest behind first. Each has the latest time that a shard has heard.
+func Archives(reaches []changes.Reach) (slots []changes.Slot) {
+	times := map[changes.ArchiveID]int64{}
+	for _, r := range reaches {
+		for _, slot := range r.Archives {
+			times[slot.Archive] = max(times[slot.Archive], slot.Time)
+		}
+	}
+	for archive, time := range times {
+		slots = append(slots, changes.Slot{Archive: archive, Time: time})
+	}
+	slices.SortFunc(slots, func(a, b changes.Slot) int {
+		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Archive, b.Archive))
+	})
+	return slots
+}
+
+// ReleaseArchive has every shard stop keeping changes for an archive, until its command runs again. It reports whether any did.
+func (c *Cluster) ReleaseArchive(ctx context.Context, archive changes.ArchiveID) (held bool, _ error) {
+	if !archiveIDs.Has(string(archive)) {
+		return false, fmt.Errorf("%q is not the ID of an archive; `catena feed` lists them", string(archive))
+	} else if err := c.newest().Level.Allows("releasing one archive", release.Level3); err != nil {
+		return false, err
+	}
+	var found atomic.Bool
+	err := c.untilAllKnown(func() (int, error) {
+		named := make([]int, c.Shards)
+		err := c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
+			var before changes.Reach
+			if err := c.postAt(ctx, client, changes.SettingsPath, shard, nil, &before); err != nil {
+				return err
+			} else if slices.ContainsFunc(before.Archives, func(s changes.Slot) bool { return s.Archive == archive }) {
+				found.Store(true)
+			}
+			var after restoreAnswer
+			err := c.post(ctx, client, shard, store.EncodeStep(&store.SetSlot{Slot: changes.Slot{Archive: archive}}, time.Now()), &after)
+			named[shard] = after.Shards
+			return err
+		})
+		return slices.Max(named), err
+	})
+	return found.Load(), err
+}
+
 // usualFeedSize is the Size of a feed that has never been given one.
 const usualFeedSize = 8 << 30
 
@@ -90,7 +140,11 @@ func (c *Cluster) setFeedOfKnown(ctx context.Context, to changes.Settings, commo
 			return err
 		}
 		var next changes.Settings
-		if to != next {
+		if to == next && len(now.Archives) > 0 {
+			first := now.Archives[0]
+			return final{fmt.Errorf("%v lacks any changes after %s, and would get a gap; to give them up, stop its `catena backup --follow`, and run `%s`",
+				first.Archive, lastInstant(first.Time), first.Archive.ReleaseCommand())}
+		} else if to != next {
 			if !now.On() {
 				var err error
 				if now.Settings, err = common(); err != nil {

@@ -139,6 +139,8 @@ func (f *follower) newArchive(ctx context.Context, o Options) (*Archive, error) 
 		return nil, err
 	} else if slices.ContainsFunc(reaches, func(r changes.Reach) bool { return !r.On() }) {
 		return nil, errFeedOff
+	} else if others := Archives(reaches); len(others) >= maxArchives {
+		return nil, fmt.Errorf("the cluster keeps changes for %d archives already, which is the most; `catena feed` lists them, and the command that gives one up", len(others))
 	}
 	a := &Archive{o, archiveInfo{firstArchiveFormat, f.Cluster.ID, rand.Text()[:26]}}
 	return a, o.create(ctx, archiveFile, a.encode())

@@ -40,6 +40,8 @@ type gatherJob struct {
 	Harmed int64 `json:",omitzero"`
 	// Stored is the Through of the archive's last entry. The feeds keep what follows.
 	Stored int64 `json:",omitzero"`
+	// Archive is its ID. A command of release 0.7.0 names none.
+	Archive changes.ArchiveID `json:",omitempty"`
 	// Pass is the latest time that any shard has had. Its records can be restored only once all shards are past it.
 	Pass int64 `json:",omitzero"`
 }
@@ -84,6 +86,9 @@ type gatherer struct {
 }
 
 func (s *server) gather(st *stream, j *gatherJob) (gathered, error) {
+	if j.Archive != "" && !archiveIDs.Has(string(j.Archive)) {
+		return gathered{}, final{errors.New("the job has no proper ID of an archive")}
+	}
 	// A time ahead would silence the alert until it has come.
 	s.noteTime(&s.archived, min(j.Restorable, time.Now().UnixMilli()))
 	s.noteTime(&s.harmed, min(j.Harmed, time.Now().UnixMilli()))
@@ -122,7 +127,7 @@ func (g *gatherer) readPlace(p changes.Place) (placeRead, error) {
 		return placeRead{Status: changes.Unserved}, nil
 	}
 	if g.job.Stored > 0 {
-		db.NoteArchived(g.job.Stored)
+		db.NoteArchived(changes.Slot{Archive: g.job.Archive, Time: g.job.Stored})
 	}
 	part := section{Offset: int64(len(g.content)), HashRange: p.HashRange}
 	budget := feed.Budget{Bytes: blockSize, Grow: func(total int) error {

@@ -14,6 +14,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
+	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/cli"
 	"example.com/catena/internal/cli/launch"
@@ -237,7 +238,7 @@ func TestARestoreGoesOnAfterAGapOnlyIfItsLockHasStoodThroughout(t *testing.T) {
 		torn.failsWith(t, "stays closed")
 	}
 	archiver.stop()
-	s.run("feed", "--off")
+	s.run("feed", "--off", "--release", backup.IDOfArchive(t, dir))
 	s.run("reopen", "reopened", "--empty")
 	s.run("feed", "--keep", "1h")
 	s.archiveTo(dir)

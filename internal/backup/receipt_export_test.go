@@ -9,6 +9,12 @@ import (
 	"example.com/catena/internal/storage/store"
 )
 
+func IDOfArchive(t *testing.T, dir string) string {
+	a, err := OpenArchive(t.Context(), Options{Target: target.Folder(dir), Parallel: 2, Progress: io.Discard})
+	succeed(t, err)
+	return a.ID
+}
+
 // InquireAfter looks at a frozen cluster as a promotion does, and returns the step that has it cede.
 func InquireAfter(t *testing.T, c *Cluster) (cede func() error) {
 	old := rival{c, map[cluster.ShardID]restoreAnswer{}}

@@ -115,6 +115,8 @@ func auditName(step store.Record) string {
 		return "begin-restore"
 	case *store.LoadRows, *store.Redecide:
 		return "restore"
+	case *store.SetSlot:
+		return "release-archive"
 	case *store.StopReplay:
 		return "promote"
 	case *store.FinishRestore, *store.FinishReplay:

@@ -127,7 +127,7 @@ func (f *follower) readAll(ctx context.Context, places []place, number uint64, p
 	}
 	err := parallel.Do(ctx, len(groups), atOnce, func(ctx context.Context, i int) error {
 		last := f.last.Load()
-		j := &gatherJob{Format: archiveFormat, Probe: probe, Stored: last.Through, Harmed: f.harmed.Load(), Pass: max(last.latest(), last.Through)}
+		j := &gatherJob{Format: archiveFormat, Probe: probe, Stored: last.Through, Archive: changes.ArchiveID(f.Archive.ID), Harmed: f.harmed.Load(), Pass: max(last.latest(), last.Through)}
 		if f.base.Load() > 0 {
 			j.Restorable = last.Through
 		}

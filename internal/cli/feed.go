@@ -22,11 +22,12 @@ const (
 )
 
 type feedCommand struct {
-	Keep       *time.Duration `env:"-" xor:"off" placeholder:"DURATION" help:"Turn the feed on, and keep changes for this long, such as 4h."`
-	KeepValues *time.Duration `env:"-" placeholder:"DURATION" help:"Has no effect: large values stay for as long as their changes."`
-	Size       *bytesize.Size `env:"-" placeholder:"SIZE" help:"The most that each shard keeps of changes, and of their values of 4 KiB or more too (default: as it is, or 8GiB at first)."`
-	Off        bool           `env:"-" xor:"off" help:"Turn the feed off, and drop all that it has."`
-	JSON       bool           `env:"-" name:"json" help:"Print each shard's figures as JSON."`
+	Keep       *time.Duration    `env:"-" xor:"off" placeholder:"DURATION" help:"Turn the feed on, and keep changes for this long, such as 4h."`
+	KeepValues *time.Duration    `env:"-" placeholder:"DURATION" help:"Has no effect: large values stay for as long as their changes."`
+	Size       *bytesize.Size    `env:"-" placeholder:"SIZE" help:"The most that each shard keeps of changes, and of their values of 4 KiB or more too (default: as it is, or 8GiB at first)."`
+	Off        bool              `env:"-" xor:"off" help:"Turn the feed off, and drop all that it has. Release any archive first."`
+	Release    changes.ArchiveID `env:"-" placeholder:"ID" help:"Stop keeping the changes that this archive lacks, which may leave it with a gap. Stop its command first."`
+	JSON       bool              `env:"-" name:"json" help:"Print each shard's figures as JSON."`
 
 	clusterFlags `embed:""`
 }
@@ -55,6 +56,13 @@ func (c *feedCommand) Run(ctx context.Context, console *Console) error {
 		console.note("catena: warning: --keep-values has no effect; large values stay for --keep, within --size")
 	}
 	return c.withHeads(ctx, func(heads *backup.Cluster) error {
+		if c.Release != "" {
+			if held, err := heads.ReleaseArchive(ctx, c.Release); err != nil {
+				return err
+			} else if !held {
+				console.note("catena: warning: no shard kept changes for %v", c.Release)
+			}
+		}
 		reaches, err := heads.Feed(ctx, settings)
 		switch {
 		case err != nil:
@@ -63,8 +71,15 @@ func (c *feedCommand) Run(ctx context.Context, console *Console) error {
 			return console.printJSON(reaches)
 		}
 		describeFeed(console, reaches)
+		for _, slot := range backup.Archives(reaches) {
+			console.confirm("it keeps every change since %s for %v, whatever the size, until `%s`", feedTime(slot.Time), slot.Archive, slot.Archive.ReleaseCommand())
+		}
 		return nil
 	})
+}
+
+func feedTime(millis int64) string {
+	return time.UnixMilli(millis).UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
 // describeFeed prints a line for each set of shards with the same settings. Only an interrupted command leaves several.
@@ -84,6 +99,6 @@ func describeFeed(console *Console, reaches []changes.Reach) {
 			continue
 		}
 		console.confirm("the change feed is on in %d of %d shards: it keeps %v, and in a shard up to %v each of changes and of their large values\nit has every change since %s, in %s for each copy",
-			s.shards, len(reaches), s.Keep, bytesize.Size(s.Size), time.UnixMilli(s.Since).UTC().Format("2006-01-02T15:04:05.000Z"), humanize.IBytes(uint64(s.Bytes)))
+			s.shards, len(reaches), s.Keep, bytesize.Size(s.Size), feedTime(s.Since), humanize.IBytes(uint64(s.Bytes)))
 	}
 }

@@ -53,6 +53,7 @@ func (s *service) collect(scrape monitor.Scrape) {
 	}
 	scrape.Gauge("cluster_crowded_shards", "Shards that have all their full copies, in fewer racks than they should.", float64(len(status.Crowded())))
 	scrape.Gauge("cluster_lost_ranges", "Ranges of hashes that a forced recovery has left without a shard.", float64(len(status.LostRanges)))
+	scrape.Gauge("cluster_archives_behind", "Archives that are behind, for which the shards keep changes whatever the disks' room.", float64(len(status.ArchivesBehind())))
 	for _, access := range []cluster.Access{cluster.Frozen, cluster.Ceded, cluster.AwaitsRestore, cluster.Restoring} {
 		scrape.Gauge("cluster_restricted_shards", "Shards that turn calls away on an operator's word.", float64(status.WithAccess(access)), "access", string(access))
 	}

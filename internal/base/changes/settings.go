@@ -45,7 +45,12 @@ type Reach struct {
 	// Bytes is the size of the records on disk, and ValueBytes that of the large values that they keep there.
 	Bytes      int64 `json:"bytes"`
 	ValueBytes int64 `json:"value_bytes"`
+	// Archives has those for which it keeps records.
+	Archives []Slot `json:"archives,omitempty"`
 }
+
+// IsZero reports whether the feed is off, and holds nothing.
+func (r Reach) IsZero() bool { return !r.On() && r.Bytes+r.ValueBytes == 0 }
 
 // Standing is the answer at SettingsPath.
 type Standing struct {

@@ -40,6 +40,9 @@ type Report struct {
 	Access   Access `json:",omitempty"`
 	Switch   Switch `json:",omitempty"`
 	Switches uint64 `json:",omitzero"`
+	// Backlog says that its feed keeps records for an archive which is behind, and Archive is the ID of that, if it is known.
+	Backlog bool   `json:",omitzero"`
+	Archive string `json:",omitempty"`
 	// Ranges is its range table, unless that is empty.
 	Ranges *RangeTable `json:",omitempty"`
 	// Forfeited has the ranges that a survey has taken from the shard, unless there are none.

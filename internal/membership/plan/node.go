@@ -265,6 +265,15 @@ func (p *Planner) Disconnected(now time.Duration, peer cluster.Peer) {
 // Access returns a shard's access, as its head last reported it.
 func (p *Planner) Access(id cluster.ShardID) cluster.Access { return p.shards[id].access }
 
+// Backlog returns the archive that a shard's head last reported to be behind.
+func (p *Planner) Backlog(id cluster.ShardID) (archive string, behind bool) {
+	if s := p.shards[id]; len(s.members) > 0 {
+		head, _ := s.report(s.members[0])
+		return head.Archive, head.Backlog
+	}
+	return "", false
+}
+
 // Report takes a replica's report. One from a run that is not registered is ignored.
 func (p *Planner) Report(now time.Duration, peer cluster.Peer, r cluster.Report) {
 	p.advance(now)

@@ -23,8 +23,11 @@ func (r *replica) reportAccess() {
 
 func (r *replica) withAccess(report cluster.Report) cluster.Report {
 	report.Access, report.Switch, report.Switches, report.Spell = cluster.Unrestricted, "", 0, 0
-	if r.store == nil {
+	if report.Backlog, report.Archive = false, ""; r.store == nil {
 		return report
+	}
+	if archive, behind := r.store.Backlog(); behind {
+		report.Backlog, report.Archive = true, string(archive)
 	}
 	if table := r.store.Ranges(); !slices.Equal(table, report.Table()) {
 		report.Ranges = new(table)

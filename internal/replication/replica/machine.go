@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/replication/bulk"
@@ -143,6 +144,7 @@ type Store interface {
 	Apply(e cluster.Entry) bool
 	Applied() cluster.Position
 	Origin() store.Origin
+	Backlog() (_ changes.ArchiveID, behind bool)
 	Locks() store.Locks
 	HasFeed() bool
 	Ranges() cluster.RangeTable

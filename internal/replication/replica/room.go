@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/storage/store"
@@ -259,7 +258,7 @@ func fitsFromLog(d *cluster.Disk, gap cluster.Span, batch bulk.Batch, ownSize fu
 
 func (s *Set) hasFeeds() bool {
 	for shard := range s.all() {
-		if db := s.Store(shard); db != nil && db.FeedReach() != (changes.Reach{}) {
+		if db := s.Store(shard); db != nil && !db.FeedReach().IsZero() {
 			return true
 		}
 	}
@@ -278,7 +277,6 @@ func (ls *limits) room(members []cluster.Member) (least feed.Room) {
 		if limited && (!least.Scarce || bytes < least.Bytes) {
 			least.Scarce, least.Bytes = true, bytes
 		}
-		least.Low = least.Low || l.state >= cluster.DiskLow
 	}
 	return least
 }

@@ -174,7 +174,7 @@ func (s *Shard) ExecuteRecord(record Record, now Now) (Proposal, error) {
 		}
 	}
 	if traits.grows && now.Shortage.State >= cluster.DiskFull {
-		return Proposal{}, now.Shortage
+		return Proposal{}, x.shortage()
 	}
 	if effects, ok := record.(*Effects); ok {
 		if err := s.checkOwner(&x.overlay.meta, effects.Partition); err != nil {

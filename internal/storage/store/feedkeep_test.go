@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,18 +65,18 @@ func TestTheValuesOfARangeThatHasLeftStayWithTheirRecords(t *testing.T) {
 	}
 }
 
-func TestWhatAnArchiveLacksGoesOnlyForItsAgeOrALowDisk(t *testing.T) {
+func TestWhatAnArchiveLacksGoesOnlyForItsAgeOrAtAnOperatorsWord(t *testing.T) {
 	for name, release := range map[string]func(*replica){
-		"archived": func(r *replica) { r.NoteArchived(r.clock.Wall.UnixMilli()) },
+		"archived": func(r *replica) { r.NoteArchived(changes.Slot{Archive: "slow", Time: r.clock.Wall.UnixMilli()}) },
 		"age":      func(r *replica) { r.pass(2 * time.Hour) },
-		"low":      func(r *replica) { r.clock.Shortage.Room.Low = true },
+		"released": func(r *replica) { r.commitRecords(&SetSlot{changes.Slot{Archive: "slow"}}) },
 		"off":      func(r *replica) { r.commitRecords(&SetFeed{}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			replicas := openReplicas(t, newEnv(t, vfs.NewMem(), 128<<20), "source", "target")
 			source, target := replicas[0], replicas[1]
 			source.commitRecords(&SetFeed{smallFeed})
-			source.NoteArchived(source.clock.Wall.UnixMilli() - 1000)
+			source.NoteArchived(changes.Slot{Archive: "slow", Time: source.clock.Wall.UnixMilli() - 1000})
 			source.idleFor(time.Minute)
 			// The archive's command never hears of this shard.
 			target.commitRecords(&Move{Message: move.Message{Verb: move.Offer, HashRange: cluster.HashOf("q").Alone(), Body: offerFeed(&source.applied.feed)}})
@@ -84,9 +85,14 @@ func TestWhatAnArchiveLacksGoesOnlyForItsAgeOrALowDisk(t *testing.T) {
 				r.writeTable(put("save", nil))
 				r.reopen()
 				r.settleFeed(func(marks []feed.Mark) bool { return len(marks) == 2 })
-				r.clock.Shortage.Room = feed.Room{Scarce: true}
+				r.clock.Shortage = Shortage{State: cluster.DiskFull, Node: "n1", Room: feed.Room{Scarce: true}}
+				r.idleFor(time.Minute)
+				r.NoteArchived(changes.Slot{Archive: "quick", Time: r.clock.Wall.UnixMilli()})
 				if r.idleFor(time.Minute); !r.hasValue(version) || r.applied.feed.Floors.Records >= version {
 					t.Fatalf("the %s has dropped what the archive lacks", r.dir)
+				}
+				if _, err := r.ExecuteRecord(&Effects{Partition: []byte("p")}, r.now()); !errors.As(err, new(Shortage)) || !strings.Contains(err.Error(), "`catena feed --release slow`") {
+					t.Errorf("a write to the full %s ends with %v", r.dir, err)
 				}
 				release(r)
 				if r.idleFor(time.Minute); r.hasValue(version) {

@@ -65,6 +65,7 @@ func (s *Shard) FeedReach() changes.Reach {
 	reach := changes.Reach{Settings: v.Settings}
 	if v.On() {
 		reach.Since, reach.KeepValues = v.Oldest(tail.Marks(), v.Time).Time, v.Keep
+		reach.Archives = v.Awaiting(v.Time)
 	}
 	reach.Bytes, reach.ValueBytes = v.Held(tail.Marks())
 	return reach

@@ -10,7 +10,6 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/feed"
-	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/rows"
 )
@@ -78,59 +77,34 @@ func (n *newFloors) apply(r *entryReader) {
 	r.flush = r.flush || n.pressed
 }
 
-// archivedUpTo is the record of feed.State.NoteArchived.
-type archivedUpTo struct{ time, ahead int64 }
-
-func (*archivedUpTo) kind() recordKind       { return kindArchived }
-func (a *archivedUpTo) apply(r *entryReader) { r.meta.feed.NoteArchived(a.time, a.ahead) }
-
-func (a *archivedUpTo) append(payload []byte) []byte {
-	return appendUnlessZero(appendUvarints(payload, uint64(a.time)), uint64(a.ahead))
-}
-
-func (a *archivedUpTo) decode(body *wire.Decoder) {
-	if *a = (archivedUpTo{time: int64(decodeMillis(body))}); body.More() {
-		a.ahead = int64(decodeMillis(body))
-	}
-}
-
-// leastLeap is far more than the members' time goes back by itself.
-const leastLeap = ids.Millis(time.Minute / time.Millisecond)
-
-// tendArchived logs what the head has heard from an archive's command, and what that would miss while it is away.
-func (x *execution) tendArchived(heard int64) {
-	state, now := &x.overlay.meta.feed, x.header.time
-	news := archivedUpTo{time: min(heard, int64(now))}
-	if state.Archived != 0 && !x.now.Stamp.IsZero() && now > clockAt(x.now.Stamp)+leastLeap {
-		news.ahead = int64(now)
-	}
-	if (news.time > state.Archived || news.ahead > state.Leap.Until) && state.On() && x.header.level >= release.Level2 {
-		x.logAs(&news, 0)
-	}
-}
-
 // FeedState returns it as applied. Any goroutine may call it.
 func (s *Shard) FeedState() feed.State { return s.db.Load().tail.View().State }
-
-// NoteArchived tells a head that an archive has every record of the cluster before a time. Any goroutine may call it.
-func (s *Shard) NoteArchived(before int64) { s.db.Load().tail.Heard.Store(before) }
 
 // offeredFeed is the body of a move's offer: what the target needs to keep the range's records as the source would.
 type offeredFeed struct {
 	settings changes.Settings
-	archived archivedUpTo
+	archived int64
+	slots    []changes.Slot
 }
 
 func offerFeed(of *feed.State) []byte {
-	return appendUnlessZero(of.Settings.Append(nil), uint64(of.Archived))
+	return feed.AppendSlots(appendUnlessZero(of.Settings.Append(nil), uint64(of.Archived)), of.Slots)
 }
 
 func (o *offeredFeed) decode(body []byte) error {
 	d := wire.NewDecoder(body)
 	if o.settings.Decode(&d); d.More() {
-		o.archived.decode(&d)
+		o.archived = int64(decodeMillis(&d))
+		o.slots = feed.DecodeSlots(&d)
 	}
 	return d.Err()
+}
+
+func (o *offeredFeed) noteArchives(m *meta) {
+	for _, slot := range o.slots {
+		m.feed.NoteSlot(slot, int64(m.time))
+	}
+	m.feed.NoteArchived(o.archived, 0)
 }
 
 // tendFeedEvery is how often a head looks at the floors, and logs the time of an idle shard that is being archived.
@@ -145,7 +119,7 @@ func (x *execution) tendFeed() (archived bool) {
 	}
 	o.feedDueAt = x.now.Mono + tendFeedEvery
 	tail := x.db.Load().tail
-	x.tendArchived(tail.Heard.Swap(0))
+	x.tendArchived(tail.TakeHeard())
 	if due, pressed := o.meta.feed.Due(tail.Marks(), int64(x.header.time), x.now.Shortage.Room); due != o.meta.feed.Floors {
 		x.logAs(&newFloors{due, pressed}, 0)
 	}

@@ -71,7 +71,7 @@ func (x *execution) hold(r *request, m *cross.Message) error {
 	case r.Kind != wire.KindRead && x.overlay.meta.origin.Frozen:
 		return restriction(cluster.Frozen)
 	case r.Kind != wire.KindRead && x.now.Shortage.bars(r):
-		return x.now.Shortage
+		return x.shortage()
 	}
 	if err := x.checkTrace(r, m); err != nil {
 		return err

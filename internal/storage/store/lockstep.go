@@ -187,7 +187,7 @@ func (s *LockStep) checkWritable(x *execution, before Lock) error {
 	case x.overlay.meta.origin.Frozen:
 		return restriction(cluster.Frozen)
 	case x.now.Shortage.State >= cluster.DiskFull && (s.grows() || before.Content == Intact):
-		return x.now.Shortage
+		return x.shortage()
 	}
 	return nil
 }

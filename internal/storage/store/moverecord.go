@@ -60,7 +60,7 @@ func (p *Move) apply(r *entryReader) {
 			}
 			m.feed.Set(offered.settings, before, since, r.level)
 		}
-		offered.archived.apply(r)
+		offered.noteArchives(m)
 		m.origin.use()
 	case move.Piece:
 		if state.In != nil {

@@ -57,6 +57,7 @@ const (
 	kindRedecide
 	kindArchived
 	kindLoss
+	kindSlot
 )
 
 // hasNotes is a bit of a stored kind. The record is then followed by a string of txn.Result.Notes.
@@ -103,6 +104,7 @@ var recordKinds = map[recordKind]recordTraits{
 	kindRedecide:      {name: "a decision from a backup", blank: blank[Redecide], level: release.Level2, versioned: true, step: true},
 	kindArchived:      {name: "the archive's time", blank: blank[archivedUpTo], level: release.Level2},
 	kindLoss:          {name: "a loss", blank: blank[loss], level: release.Level2},
+	kindSlot:          {name: "an archive's slot", blank: blank[SetSlot], level: release.Level3, step: true},
 }
 
 func blank[T any, P interface {

@@ -103,7 +103,7 @@ func (x *execution) checkWritable(r *request) error {
 	case x.overlay.meta.origin.Frozen:
 		return restriction(cluster.Frozen)
 	case x.now.Shortage.bars(r):
-		return x.now.Shortage
+		return x.shortage()
 	}
 	return nil
 }

@@ -23,8 +23,6 @@ type Room struct {
 	// Scarce says that Bytes is known. A disk with plenty of room does not tell.
 	Scarce bool
 	Bytes  int64
-	// Low says that writes may soon be turned away. They come first, even before an archive.
-	Low bool
 }
 
 // Held returns the bytes of the records and of the large values above the floors.
@@ -47,6 +45,12 @@ const (
 	sizeInGrace = 16
 )
 
+// keptSince returns the time before which records go for their age.
+func (s *State) keptSince(now int64) int64 {
+	keep := s.kept().Keep
+	return now - (keep + min(keep/2, mostGrace)).Milliseconds()
+}
+
 // Oldest returns where a consumer can begin without being overtaken by the floors at once.
 func (s *State) Oldest(marks []Mark, now int64) Floors {
 	return s.Whole().orAbove(s.floorsWithin(marks, now-s.Keep.Milliseconds(), changes.Now, s.Size-s.Size/sizeInGrace, s.Size))
@@ -57,21 +61,18 @@ func (s *State) Oldest(marks []Mark, now int64) Floors {
 // Where room is scarce, history may take as much as it leaves free. What it frees counts for the room only a few seconds
 // later, so unless the disk is full it gives up at most a quarter at a time, beside what those seconds have brought.
 func (s *State) Due(marks []Mark, now int64, room Room) (due Floors, pressed bool) {
-	kept := s.kept()
-	kept.Keep += min(kept.Keep/2, mostGrace)
+	kept, since := s.kept(), s.keptSince(now)
 	if records, values := s.Held(marks); s.Began != (Floors{}) && records+values <= partsKept.Size {
 		// The parts from before the feed keep their own time and space, and no later record can go before them.
-		kept.Keep = max(kept.Keep, partsKept.Keep)
+		since = min(since, now-partsKept.Keep.Milliseconds())
 	}
-	since, needed := now-kept.Keep.Milliseconds(), int64(changes.Now)
-	if s.Archived != 0 && s.Archived >= since {
-		needed = s.Archived
+	needed := int64(changes.Now)
+	if awaiting := s.Awaiting(now); len(awaiting) > 0 {
+		needed = awaiting[0].Time
 	}
 	due = s.floorsWithin(marks, since, needed, kept.Size, kept.Size)
 	if !room.Scarce {
 		return due, false
-	} else if room.Low {
-		needed = changes.Now
 	}
 	marks = s.withLeftValues(marks)
 	records, values := s.Held(marks)

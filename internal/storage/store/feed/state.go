@@ -62,13 +62,14 @@ type Leap struct {
 // Has reports whether a time lies in it.
 func (l Leap) Has(time int64) bool { return l.From < time && time < l.Until }
 
-// State is the part of a shard's meta that belongs to its feed. It is copied by assignment, so its list is never changed.
+// State is the part of a shard's meta that belongs to its feed. It is copied by assignment, so its lists are never changed.
 type State struct {
 	changes.Settings
 	Floors Floors
 	// Began is where the feed was turned on, while the floors are below that. Only parts have records before it.
 	Began Floors
-	// Archived, unless zero, is such that an archive has every record with an earlier time. Later ones go only for their age, or a low disk.
+	// Slots has one for each archive, from level 3 on. Archived is the latest time of any archive, with a slot or without, or zero.
+	Slots    []changes.Slot
 	Archived int64
 	Leap     Leap
 	// LastPart is the version of the newest part of a commit over several partitions.
@@ -114,8 +115,12 @@ func (s *State) Set(to changes.Settings, version wire.Version, time int64, level
 	} else if to.On() != s.On() || !to.On() && s.KeepsParts(level) {
 		s.Raise(Floors{version, time, version})
 	}
+	if level >= release.Level3 {
+		// A longer Keep must not bring back an archive that a shorter one has let go.
+		s.forget(func(slot changes.Slot) bool { return slot.Time < s.keptSince(time) })
+	}
 	if s.Settings = to; !to.On() {
-		s.Archived, s.Leap = 0, Leap{}
+		s.Slots, s.Archived, s.Leap = nil, 0, Leap{}
 	}
 }
 
@@ -159,34 +164,6 @@ func (s *State) AppendBegan(b []byte) []byte {
 		return b
 	}
 	return s.Began.Append(b)
-}
-
-// NoteArchived takes the archive's time, and the shard's if that is ahead of the clocks. Nothing tells when
-// it leapt, but until the archive's time its command would have seen that by its own clock.
-func (s *State) NoteArchived(time, ahead int64) {
-	if !s.On() {
-		return
-	}
-	if ahead > s.Leap.Until && s.Archived != 0 {
-		if s.Archived >= s.Leap.Until {
-			s.Leap.From = s.Archived
-		}
-		s.Leap.Until = ahead
-	}
-	s.Archived = max(s.Archived, time)
-}
-
-// AppendArchived encodes what Append leaves out of an archive, if there is one.
-func (s *State) AppendArchived(b []byte) []byte {
-	if s.Archived == 0 {
-		return b
-	}
-	return binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(b, s.Archived), s.Leap.From), s.Leap.Until)
-}
-
-// DecodeArchived reads that.
-func (s *State) DecodeArchived(d *wire.Decoder) {
-	s.Archived, s.Leap = d.Varint(), Leap{d.Varint(), d.Varint()}
 }
 
 // Append adds nothing unless the state is Used.

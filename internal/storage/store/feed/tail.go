@@ -38,13 +38,13 @@ type Tail struct {
 	marks    atomic.Pointer[[]Mark]
 	archived atomic.Int32
 	end      atomic.Uint64
-	// Heard is what an archive's command has said of State.Archived since the head last asked, or zero.
-	Heard atomic.Int64
 
 	// copying is held by readers while they copy from the pool, and by a flush to take its segment from them.
 	copying sync.RWMutex
 	mu      sync.Mutex
 	view    View
+	// heard is what the archives' commands have said since the head last asked.
+	heard []changes.Slot
 	// shown is the active segment as of the view. sealed lists those before it, and is replaced as a whole.
 	shown  Segment
 	sealed []*Segment
@@ -170,6 +170,21 @@ const archivedFor = 3
 
 // Archived reports whether a raw reader has come lately. A head asks once a second, and then logs its time for that reader.
 func (t *Tail) Archived() bool { return t.archived.Load() > 0 && t.archived.Add(-1) >= 0 }
+
+// Hear takes the word of an archive's command. Any goroutine may call it.
+func (t *Tail) Hear(news changes.Slot) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.heard = append(slices.DeleteFunc(t.heard, func(old changes.Slot) bool { return old.Archive == news.Archive }), news)
+}
+
+// TakeHeard returns each archive's last word, once.
+func (t *Tail) TakeHeard() (heard []changes.Slot) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	heard, t.heard = t.heard, nil
+	return heard
+}
 
 // SetMarks takes those of the tables on disk, in order. Any goroutine may call it, and Marks.
 func (t *Tail) SetMarks(marks []Mark) { t.marks.Store(&marks) }
