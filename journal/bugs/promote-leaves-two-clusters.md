@@ -15,3 +15,5 @@ I decided against having the archive's command freeze its cluster when it meets 
 **Cost.** `promote` needs to write to the archive, and the old cluster needs a new target if it goes on after all. Servers that hang delay it by their time-outs.
 
 **Tests.** `TestAStandbyIsNotOpenedBesideAClusterThatTakesWrites` and `TestAPromotionEndsACommandThatWasOnlyPaused`.
+
+**Later.** The old cluster now cedes, also at its archiver's word, and drills use `--without-archive`: see [ceding and the backlog](../ceding-and-backlog.md).
