@@ -98,4 +98,3 @@ func (x *execution) shortage() error {
 	}
 	return x.now.Shortage
 }
-
