@@ -24,7 +24,7 @@ func TestExportAndImport(t *testing.T) {
 {"partition":"forms","key":"text","value":"é <\"\n\u0000"}
 {"partition":"forms","key_bytes":"/w==","value_bytes":"/gE="}
 `
-	if got := old.export("--partition", "forms"); got != forms {
+	if got := old.export("--partition", "forms", "--no-ids"); got != forms {
 		t.Errorf("got\n%swant\n%s", got, forms)
 	}
 	fill(old, 20)
@@ -46,7 +46,11 @@ func TestExportAndImport(t *testing.T) {
 	s.run("import", file)
 	audit(t, s)
 	sorted := func(text string) []string { return slices.Sorted(strings.Lines(text)) }
-	if got, want := sorted(s.export()), sorted(string(must(os.ReadFile(file)))); !slices.Equal(got, want) {
+	if got, want := sorted(s.export()), sorted(string(must(os.ReadFile(file)))); !slices.Equal(slices.DeleteFunc(got, func(line string) bool {
+		// The import's own commits have IDs too.
+		_, imported := slices.BinarySearch(want, line)
+		return !imported && strings.Contains(line, `"id_bytes"`)
+	}), want) {
 		t.Errorf("the %d lines differ from the %d that were imported", len(got), len(want))
 	}
 
@@ -56,7 +60,7 @@ func TestExportAndImport(t *testing.T) {
 		t.Fatalf("exit code %d", code)
 	}
 	want := strings.ReplaceAll(forms, "forms", "copy") + `{"partition":"copy","key":"k","counter":"2"}` + "\n"
-	if got := s.export("--partition", "copy"); !slices.Equal(sorted(got), sorted(want)) {
+	if got := s.export("--partition", "copy", "--no-ids"); !slices.Equal(sorted(got), sorted(want)) {
 		t.Errorf("got\n%swant\n%s", got, want)
 	}
 }
@@ -87,7 +91,7 @@ func TestImportTakesOnlyAWholeStream(t *testing.T) {
 	if got, want := strings.Join(strings.Fields(strings.Join(lines, "")), ""), strings.ReplaceAll(s.export("--partition", "p"), "\n", ""); got != want {
 		t.Errorf("but for its white space the stream is %s, and the file %s", got, want)
 	}
-	if got, want := s.export("--partition", "copy"), strings.ReplaceAll(s.export("--partition", "p"), `"p"`, `"copy"`); got != want || len(lines) != 3 {
+	if got, want := s.export("--partition", "copy", "--no-ids"), strings.ReplaceAll(s.export("--partition", "p", "--no-ids"), `"p"`, `"copy"`); got != want || len(lines) != 4 {
 		t.Errorf("a stream of %d lines left %s, want %s", len(lines), got, want)
 	}
 	empty := filepath.Join(t.TempDir(), "empty.jsonl")

@@ -1,6 +1,8 @@
 package backup_test
 
 import (
+	"errors"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -8,23 +10,43 @@ import (
 	"example.com/catena/internal/cli/launch"
 )
 
-func TestACopyNamesTheIDsThatKeepAnotherOutcome(t *testing.T) {
+func TestAnAppliedOutcomeThatComesWithItsKeysReplacesOnlyARefusal(t *testing.T) {
 	t.Parallel()
 	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
-	old, s := start(t, alone), start(t, alone)
-	order := func() *catena.Txn { return catena.NewTxn("p").WithID(catena.NamedID("order")).Spend("gold", 30) }
-	old.commit(catena.NewTxn("p").WithID(catena.NamedID("fill")).Add("gold", 100))
-	old.commit(order())
-	if s.commitOnceOpen(order()) == nil {
-		t.Fatal("an empty partition has paid")
+	old, file := start(t, alone), filepath.Join(t.TempDir(), "export")
+	spend := func(s *site, id catena.ID, gold int64) error {
+		return s.commitOnceOpen(catena.NewTxn("p").WithID(id).Spend("gold", gold))
 	}
-	dir := old.backup()
-	// The second copy finds the other ID too, with the same outcome.
-	for range 2 {
-		notes := s.spawn("restore", dir, "--partition", "p", "--as", "p").succeeds(`"order" has another outcome`)
-		if strings.Count(notes, "another outcome") != 1 {
-			t.Errorf("it names other IDs too: %s", notes)
+	order, expiring, tooDear, other := catena.NamedID("order"), catena.NewExpiringID(), catena.NewExpiringID(), catena.NamedID("other")
+	old.commit(catena.NewTxn("p").WithID(catena.NamedID("fill")).Add("gold", 100))
+	check(t, errors.Join(spend(old, order, 30), spend(old, expiring, 30), spend(old, other, 1)))
+	if spend(old, tooDear, 1000) == nil {
+		t.Fatal("it has paid more than it had")
+	}
+	old.run("export", file)
+	for _, bring := range [][]string{{"restore", old.backup(), "--partition", "p", "--as", "p"}, {"import", file}} {
+		s := start(t, alone)
+		for id, gold := range map[*catena.ID]int64{&order: 30, &expiring: 30, &tooDear: 1000} {
+			if err := spend(s, *id, gold); !errors.Is(err, catena.ErrRefused) {
+				t.Fatalf("an empty partition gave %v", err)
+			}
 		}
-		s.commit(catena.NewTxn("p").Delete("gold"))
+		s.commit(catena.NewTxn("p").WithID(other).Delete("gold"))
+		notes := s.spawn(bring...).succeeds("now replays as applied")
+		if !strings.Contains(notes, `"order"`) || strings.Count(notes, "now replays") != 1 || strings.Count(notes, "another outcome") != 1 {
+			t.Errorf("%s says: %s", bring[0], notes)
+		}
+		if err := spend(s, order, 30); err != nil {
+			t.Errorf("after %s, the named ID gives %v", bring[0], err)
+		}
+		if err := spend(s, expiring, 30); !errors.Is(err, catena.ErrTooOld) {
+			t.Errorf("after %s, the expiring ID gives %v", bring[0], err)
+		}
+		if err := spend(s, tooDear, 1000); !errors.Is(err, catena.ErrRefused) {
+			t.Errorf("after %s, the ID that both have refused gives %v", bring[0], err)
+		}
+		if !s.commit(catena.NewTxn("p").WithID(other).Delete("gold")).Replay || s.gold("p") != 39 {
+			t.Errorf("after %s, the ID that both have applied has run again, or the gold is %d for 39", bring[0], s.gold("p"))
+		}
 	}
 }

@@ -24,7 +24,10 @@ func TestAfterAGapARestoreRemovesAnUndoneIDOnceMore(t *testing.T) {
 
 func TestACopysTombstonesOutlastItsNewWindow(t *testing.T) {
 	realm, id := []byte("realm"), []byte{1, 0x90, 15: 0}
-	for _, row := range []func([]byte, []byte, time.Duration) txn.Write{store.Tombstone, store.StandIn} {
+	standIn := func(partition, id []byte, window time.Duration) txn.Write {
+		return store.StandIn(partition, id, nil, window)
+	}
+	for _, row := range []func([]byte, []byte, time.Duration) txn.Write{store.Tombstone, standIn} {
 		ids, brought := rewoundIDs{ofCopy: true}, row(realm, id, time.Second)
 		succeed(t, ids.takeEarlier(brought.Key, brought.Value))
 		_, err := ids.planMissing(txn.Write{}, 24*time.Hour, func(func(*store.Row)) error { return nil })

@@ -83,7 +83,7 @@ func (r *rewinder) takeRow(row *store.Row, _ []byte) error {
 	case row.Kind == store.NamedIDRow && r.wantsIDs():
 		return r.ids.takeEarlier(row.Name, row.Value)
 	case row.Kind == store.ExpiringIDRow:
-		return r.ids.takeExpiring(row.Name)
+		return r.ids.takeExpiring(row.Name, row.Value.Bytes)
 	case row.IsLock():
 		r.lockedThen = true
 	case row.Kind == store.HoldRow:
@@ -183,7 +183,7 @@ func (r *rewinder) takeRecord(record *changes.Record) (err error) {
 	if err == nil && len(record.Verdict) > 0 && record.Named && wanted && r.wantsIDs() {
 		err = r.ids.takeEarlier(record.ID, verdict)
 	} else if err == nil && len(record.Verdict) > 0 && !record.Named && wanted {
-		err = r.ids.takeExpiring(record.ID)
+		err = r.ids.takeExpiring(record.ID, record.Verdict)
 	}
 	if err != nil || r.As != "" {
 		return err

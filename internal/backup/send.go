@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -60,8 +61,8 @@ func (s *server) sendRecords(st *stream, capture *store.Capture, request []byte)
 	if wanted.format() < format {
 		return fmt.Errorf("this node's backups have format %d, and the command knows only format %d; upgrade the command", format, wanted.format())
 	}
-	if len(wanted.Partition) > wire.MaxPartition {
-		return wire.TooLong("partition", len(wanted.Partition), wire.MaxPartition)
+	if length := max(len(wanted.Partition), len(wanted.Of)); length > wire.MaxPartition {
+		return wire.TooLong("partition", length, wire.MaxPartition)
 	}
 	out := &sender{stream: st, room: s.room, account: &s.Replicas.Ledger.Backups, capture: capture, wanted: wanted.Selection, asked: true, hash: xxh3.New()}
 	out.requests = make(chan struct{}, 1)
@@ -145,8 +146,17 @@ func (s *sender) stint() error {
 	if err := reserve(); err != nil {
 		return err
 	}
+	noticed := time.Now()
 	err := s.capture.Scan(s.wanted, s.sent, store.Visitor{
 		Record: func(r *store.Row, place store.Cursor) error {
+			// A partition's expiring IDs lie among all others, so the command may get none for long.
+			if of := s.wanted.Of; len(of) > 0 && !bytes.Equal(r.Partition, of) {
+				if time.Since(noticed) < waitNotice {
+					return nil
+				}
+				noticed = time.Now()
+				return s.sendPatiently(kindWait, nil)
+			}
 			if block = r.Append(block); len(block) < blockSize {
 				return nil
 			}

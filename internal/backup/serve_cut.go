@@ -121,8 +121,8 @@ func (s *server) sendPart(r *http.Request, st *stream, o store.Outline, pause *r
 
 func auditScan(ctx context.Context, shard cluster.ShardID, request []byte) {
 	var wanted scanRequest
-	if json.Unmarshal(request, &wanted) == nil && wanted.KeysOnly {
-		transport.Audit(ctx, "export", "shard", shard, "partition", fmt.Sprintf("%.*s", wire.MaxPartition, wanted.Partition))
+	if json.Unmarshal(request, &wanted) == nil && (wanted.KeysOnly || wanted.Exported) {
+		transport.Audit(ctx, "export", "shard", shard, "partition", fmt.Sprintf("%.*s", wire.MaxPartition, slices.Concat(wanted.Partition, wanted.Of)))
 	} else {
 		transport.Audit(ctx, "backup", "shard", shard)
 	}

@@ -33,7 +33,7 @@ func onePartition(flag *string) (string, error) {
 type exportCommand struct {
 	File      string  `arg:"" optional:"" default:"-" path:"or-stream" help:"A new file, which appears only when it is complete (default: standard output)."`
 	Partition *string `env:"-" placeholder:"NAME" help:"Only this partition."`
-	IDs       bool    `env:"-" name:"ids" default:"true" negatable:"" help:"Write the named request IDs too. Without them, their writes can apply again after an import."`
+	IDs       bool    `env:"-" name:"ids" default:"true" negatable:"" help:"Write the request IDs too. Without them, their writes can apply again after an import."`
 
 	clusterFlags `embed:""`
 }

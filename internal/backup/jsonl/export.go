@@ -15,13 +15,14 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/txn"
 )
 
 // ExportOptions adjust an export.
 type ExportOptions struct {
 	// Partition, if not empty, is the only one.
 	Partition string
-	// IDs adds the named request IDs, and what those that have gone leave behind.
+	// IDs adds the named request IDs, what those that have gone leave behind, and stand-ins for the expiring ones.
 	IDs bool
 	// Marked is for an output that others may read although it is not complete.
 	Marked bool
@@ -48,31 +49,37 @@ func Export(ctx context.Context, c *backup.Cluster, out io.Writer, o ExportOptio
 	defer progress.Show(o.Progress, func() string {
 		return fmt.Sprintf("exported %d keys, %d of %d shards", keys.Load(), finished.Load(), len(cut.Parts))
 	})()
-	lines := &lineWriter{out: out, marked: o.Marked}
+	lines := &lineWriter{out: out, marked: o.Marked, window: c.Settings.IDWindow}
 	flush := func(err error) error {
 		keys.Store(lines.lines - lines.idMarks)
 		return lines.flush(err)
 	}
 	for i, part := range cut.Parts {
+		wanted := store.Selection{KeysOnly: true, Partition: []byte(partition)}
 		if o.IDs {
+			wanted, lines.edge = store.Selection{Exported: true, Of: []byte(partition)}, part.Edge
 			lines.earliest, lines.lost = part.Earliest, part.Lost
 		}
 		lines.enter([]byte(partition))
-		err := part.Scan(ctx, store.Selection{KeysOnly: true, Named: o.IDs, Marks: o.IDs, Traces: o.IDs, Partition: []byte(partition)}, func(block []byte) error {
+		err := part.Scan(ctx, wanted, func(block []byte) error {
 			return flush(backup.Records(block, func(r *store.Row, _ []byte) error {
-				if r.Kind != store.NamedIDRow {
+				switch {
+				case partition != "" && string(r.Partition) != partition:
+				case r.Kind == store.KeyRow:
 					return settlements[i].Pass(r, lines.add)
-				} else if store.IsTombstone(&r.Value) && !store.IsStandIn(&r.Value) {
-					// It only speaks of an expiring ID's verdict, which stays behind.
-					return nil
+				case r.Kind == store.ExpiringIDRow:
+					lines.addID(r)
+				// A tombstone only speaks of an expiring ID's verdict, which stays behind.
+				case r.Kind == store.NamedIDRow && (!store.IsTombstone(&r.Value) || store.IsStandIn(&r.Value)):
+					return lines.add(r)
 				}
-				return lines.add(r)
+				return nil
 			}))
 		})
 		if err == nil {
 			err = settlements[i].Finish(lines.add)
 			for j := 0; o.IDs && j < len(settlements[i].Traces); j++ {
-				lines.addLine(&settlements[i].Traces[j])
+				lines.addID(&settlements[i].Traces[j])
 			}
 			err = flush(err)
 		}
@@ -125,6 +132,9 @@ type lineWriter struct {
 	lines   int64
 	idMarks int64
 	pending []byte
+	// edge is the oldest time of an expiring ID that the shard remembers, and window is for how long it does.
+	edge   ids.Millis
+	window time.Duration
 	// earliest is the shard's earliest call, lost the time of its last loss, and partition that of the newest line.
 	earliest, lost ids.Millis
 	partition      []byte
@@ -147,6 +157,22 @@ func (w *lineWriter) enter(partition []byte) {
 	if w.lost != 0 {
 		w.addLine(store.LossRow(partition, w.lost))
 	}
+	if w.edge > ids.Millis(wire.MinDeadline) {
+		w.addStandIn(partition, store.StandInBefore(partition, w.edge, w.window))
+	}
+}
+
+// addID enters no partition, since expiring IDs come in the order of their times.
+func (w *lineWriter) addID(r *store.Row) {
+	if r.Kind == store.ExpiringIDRow {
+		w.addStandIn(r.Partition, store.StandIn(r.Partition, r.Name, r.Value.Bytes, w.window))
+	} else {
+		w.addLine(r)
+	}
+}
+
+func (w *lineWriter) addStandIn(partition []byte, row txn.Write) {
+	w.addLine(&store.Row{Kind: store.NamedIDRow, Partition: partition, Name: row.Key, Value: row.Value})
 }
 
 func (w *lineWriter) addLine(r *store.Row) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"example.com/catena"
@@ -22,7 +23,7 @@ type ImportOptions struct {
 	Into string
 	// Overwrite lets a line replace another value. Without it that is a *ClashError.
 	Overwrite bool
-	// These two are called if the input has named IDs, the first before anything is stored.
+	// These two are called if the input has IDs, the first before anything is stored.
 	MayEditIDs func(needs release.Level) error
 	NewEditor  func() *namedids.Editor
 	// Progress takes lines for people.
@@ -100,6 +101,15 @@ func (m *importer) adoptIDs() error {
 		return err
 	}
 	editor := m.NewEditor()
+	var (
+		mu        sync.Mutex
+		overruled []string
+	)
+	editor.Overruled = func(partition string, name []byte) {
+		mu.Lock()
+		defer mu.Unlock()
+		overruled = append(overruled, fmt.Sprintf("the ID %q of partition %q", name, partition))
+	}
 	stop := progress.Show(m.Progress, func() string {
 		return fmt.Sprintf("imported %d of %d IDs and marks", editor.Done.Load()+editor.Marks.Load(), m.ids)
 	})
@@ -109,7 +119,12 @@ func (m *importer) adoptIDs() error {
 		}
 		return editor.Adopt(r.asID())
 	}))
-	if stop(); err == nil {
+	stop()
+	// Clients may have acted on the refusals, and a second run would not find them.
+	for _, id := range overruled {
+		fmt.Fprintf(m.Progress, "%s was refused here, and now replays as applied, since the imported keys have its commit\n", id)
+	}
+	if err == nil {
 		fmt.Fprintf(m.Progress, "imported %d IDs; %d more had another outcome already, which stays\n", editor.Done.Load(), editor.Others.Load())
 	}
 	return err

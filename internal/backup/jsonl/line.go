@@ -1,5 +1,5 @@
 // Package jsonl moves keys and values out of and into a cluster as JSON Lines,
-// in the forms of the JSON API. It carries named request IDs, but no versions.
+// in the forms of the JSON API. It carries what keeps request IDs from running again, but no versions.
 //
 // An import writes nothing until it has found every line of its input valid
 // and, unless it may overwrite, no key with another value.

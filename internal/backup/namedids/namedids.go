@@ -29,6 +29,8 @@ type Editor struct {
 	began      atomic.Bool
 	// Done counts the IDs that are as wanted, and Others those that were left since they have another outcome. Marks counts the fences, which are no IDs.
 	Done, Others, Marks atomic.Int64
+	// Overruled, if it is set, is told of each ID whose refusal an applied outcome has replaced. It may be called from any goroutine.
+	Overruled func(partition string, name []byte)
 }
 
 // NewEditor returns one that the caller must Finish.
@@ -38,7 +40,7 @@ func NewEditor(ctx context.Context, options dispatch.Options) *Editor {
 	return &Editor{dispatcher: dispatch.New(options), ctx: ctx, calls: calls}
 }
 
-// Adopt gives an ID an outcome unless it has one. The row is not kept.
+// Adopt gives an ID an outcome unless it has one, other than a refusal of what was applied. The row is not kept.
 func (e *Editor) Adopt(id *store.Row) error { return e.start(wire.KindAdoptID, id, 0) }
 
 // Forget deletes the IDs that start with prefix in a partition, as far as they had an outcome when it began.
@@ -106,7 +108,9 @@ func (e *Editor) start(kind wire.Kind, id *store.Row, listedAt int64) error {
 		var outcome wire.Outcome
 		switch outcome.Decode(new(wire.NewDecoder(k.Reply))); outcome.Status {
 		case wire.Applied:
-			done.Add(1)
+			if done.Add(1); len(outcome.Counters) > 0 && e.Overruled != nil {
+				e.Overruled(partition, k.Decoded().Name)
+			}
 		case wire.Conflict:
 			e.Others.Add(1)
 		default:

@@ -50,15 +50,16 @@ func (x *execution) adoptFence(r *request, row *wire.Value) error {
 		return err
 	}
 	lost, traced, copied := timesOfFence(r.Verdict)
-	if lost > x.shardTime()+ids.MostAhead {
+	// A stand-in for all IDs up to a later time would turn away every new call until then.
+	if latest := x.shardTime() + ids.MostAhead; lost > latest || copied > latest+1 && bytes.Equal(r.Name, standInName(r.Partition, nil)) {
 		return errors.New("it is from a time that is over a minute ahead of this cluster's clocks")
 	}
 	if err := x.checkWritable(r); err != nil {
 		return err
 	}
 	x.inheritLoss(lost)
-	if present := cmp.Or(timesOfFence(row)); (row.Bytes == nil || present != 0) && present < max(traced, copied) {
-		x.log(&namedID{r.Partition, r.Name, *r.Verdict})
+	if present := cmp.Or(timesOfFence(row)); (row.Bytes == nil || present != 0) && (present < traced || barsMore(r.Verdict, row)) {
+		x.log(&namedID{r.Partition, r.Name, ForWindow(*r.Verdict, x.now.Window)})
 	}
 	return nil
 }

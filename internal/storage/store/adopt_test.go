@@ -33,7 +33,7 @@ func TestAnExportHasTheTracesOfNamedIDs(t *testing.T) {
 
 func TestAnExportHasStandIns(t *testing.T) {
 	o, copied := newOffice(t), commitAt(startClock.Wall, 1, add("gold", 1))
-	row := StandIn(copied.Partition, copied.Expiring[:], time.Hour)
+	row := StandIn(copied.Partition, copied.Expiring[:], nil, time.Hour)
 	o.commitRecords(&namedID{copied.Partition, row.Key, row.Value})
 	o.exported(t).answersWith(wire.TooOld, "the retry of a copied ID", copied)
 }

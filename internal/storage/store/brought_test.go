@@ -45,7 +45,7 @@ func rowsOfLevel2() map[string]Row {
 		"a trace":    named(namedTrace(held.Life)),
 		"a mark":     named(markValue(ids.Erasure(clockAt(startClock.Wall)), release.Level2)),
 		"an undoing": named(Tombstone(partition, id[:], time.Hour).Value),
-		"a stand-in": named(StandIn(partition, id[:], time.Hour).Value),
+		"a stand-in": named(StandIn(partition, id[:], nil, time.Hour).Value),
 	}
 }
 

@@ -115,11 +115,17 @@ type Selection struct {
 	Marks bool `json:",omitempty"`
 	// Traces adds the traces, the tombstones and the stand-ins.
 	Traces bool `json:",omitempty"`
+	// Exported goes with none of the above, and asks for the keys and all IDs, of the partition Of if that is set.
+	// It only saves work: the answer may have any other record too.
+	Exported bool   `json:",omitempty"`
+	Of       []byte `json:",omitempty"`
 }
 
 // spaces returns the parts to scan, in order.
 func (s Selection) spaces() []rows.Space {
 	switch {
+	case s.Exported:
+		return []rows.Space{rows.Data, spaceNamed, spaceStray, spaceTimely}
 	case s.OnlyNamed:
 		return []rows.Space{spaceNamed}
 	case s.Named && s.KeysOnly:
@@ -134,7 +140,9 @@ func (s Selection) boundsIn(space rows.Space) (start, end []byte) {
 	switch {
 	case len(s.Partition) > 0:
 		start = rows.AppendStored(nil, space, s.Partition, s.Prefix)
-	case s.KeysOnly:
+	case len(s.Of) > 0 && space < spaceStray:
+		start = rows.AppendStored(nil, space, s.Of, nil)
+	case s.KeysOnly, s.Exported:
 		start = []byte{byte(space)}
 	default:
 		return []byte{0}, contentEnd

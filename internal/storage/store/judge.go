@@ -16,7 +16,7 @@ var (
 	errIDReused   = errors.New("the request ID was used for a different request")
 	errOutOfSight = errors.New("the outcome of this ID needs a certificate that may read every partition of its commit")
 	errClockAhead = errors.New("the time in the request ID is more than a minute ahead of the server's clock")
-	errCopied     = tooOld("this ID had an outcome, or had expired, before its partition was copied from a backup, and never runs again")
+	errCopied     = tooOld("this ID had an outcome, or had expired, before its partition was copied or imported, and never runs again")
 )
 
 var refusals = [...]error{
@@ -79,8 +79,8 @@ func (x *execution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict []by
 	case x.isPastWindow(r):
 		return nil, nil
 	default:
-		if row.Bytes, err = x.view.verdict(r.id()); err == nil && row.Bytes == nil {
-			s.StandIn, err = x.hasStandIn(r)
+		if row.Bytes, err = x.view.verdict(r.id()); err == nil && !IsApplied(row.Bytes) {
+			s.StandIn, err = x.hasStandIn(r, row.Bytes != nil)
 		}
 	}
 	if s.Recorded = row.Bytes != nil; err == nil && s.Recorded {

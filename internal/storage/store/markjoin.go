@@ -8,17 +8,38 @@ import (
 
 // JoinIDs returns what the copy of a partition writes for a row among the named IDs whose name has a row already.
 // That is missing if the present one stays. Two marks turn away the calls of both, and of two traces or stand-ins the later counts.
+// An applied outcome replaces a refusal.
 func JoinIDs(copied, present *wire.Value) wire.Value {
 	switch m := markIn(copied).Join(markIn(present)); {
 	case IsMark(copied) && m != markIn(copied):
 		return markValue(m, max(LevelOfID(copied), LevelOfID(present)))
-	case IsMark(copied), copiedIn(copied) > copiedIn(present), beganInTrace(copied) > beganInTrace(present):
+	case IsMark(copied), barsMore(copied, present), beganInTrace(copied) > beganInTrace(present):
 		return *copied
+	case overrules(copied, present):
+		return InPlaceOfRefusal(*copied, present.Deadline)
 	}
 	return wire.Value{}
 }
 
-// Contradicts reports whether the present row of a named ID, which stays, has another outcome than the copied one.
+// overrules reports whether an applied outcome, which comes with its effects, must replace the present row of its name.
+// That is a refusal, such as of a retry that came before the keys did. The refusal of a later use of the name stays.
+func overrules(copied, present *wire.Value) bool {
+	if !IsApplied(copied.Bytes) || !wellFormed(present.Bytes) || wire.Status(outcomeIn(present.Bytes)[0]) != wire.Refused {
+		return false
+	}
+	applied, refused := stampIn(copied.Bytes), stampIn(present.Bytes)
+	return refused.Fence.Gone <= applied.Made && !copied.Deadline.Before(wire.Deadline(refused.Made))
+}
+
+// InPlaceOfRefusal returns an applied outcome that bars its name for at least as long as a refusal with this end would have.
+func InPlaceOfRefusal(applied wire.Value, end wire.Deadline) wire.Value {
+	if end == 0 || applied.Deadline.Before(end) {
+		applied.Deadline = end
+	}
+	return applied
+}
+
+// Contradicts reports whether the present row of a named ID has another outcome than the copied one.
 func Contradicts(copied, present *wire.Value) bool {
 	isOutcome := copied.Kind != wire.Missing && !IsMark(copied) && !IsTombstone(copied) && !isTimedFence(copied) && !bytes.HasPrefix(copied.Bytes, traceVerdict)
 	return isOutcome && !isSameUse(present.Bytes, copied.Bytes)

@@ -18,7 +18,7 @@ type Settlement struct {
 	prefixes [][]byte
 	edits    []edit
 	stored   []byte
-	// Traces are those that the commits leave of their named IDs.
+	// Traces are those that the commits leave of their IDs.
 	Traces []Row
 }
 
@@ -66,7 +66,7 @@ func IsHeld(pending, partition []byte) bool {
 // add relies on no deleted prefix having a key of another hold.
 func (s *Settlement) add(held *cross.Hold, moved []byte) {
 	stored := func(name []byte) []byte { return rows.AppendStored(nil, rows.Data, held.Partition, name) }
-	if trace := TraceRow(held); trace.isTrace() {
+	if trace := TraceRow(held); trace.Kind != 0 {
 		s.Traces = append(s.Traces, trace)
 	}
 	prefixes, writes := held.Settle(moved)

@@ -21,8 +21,8 @@ func TestAStandInBarsOnlyAnIDWithoutAVerdict(t *testing.T) {
 	r, a, b := withFiveGold(t)
 	known, copied := commitAt(r.clock.Wall, 100, add("gems", 1)), commitAt(r.clock.Wall, 101, add("gold", 100))
 	r.outcome(known)
-	a.undo(StandIn(known.Partition, known.Expiring[:], r.clock.Window))
-	b.undo(StandIn(copied.Partition, copied.Expiring[:], r.clock.Window))
+	a.undo(StandIn(known.Partition, known.Expiring[:], nil, r.clock.Window))
+	b.undo(StandIn(copied.Partition, copied.Expiring[:], nil, r.clock.Window))
 	r.answersWarmAndCold(copied, wire.TooOld)
 	r.answersWarmAndCold(&wire.Request{Kind: wire.KindResolve, Partition: copied.Partition, Expiring: copied.Expiring}, wire.TooOld)
 	r.answersWarmAndCold(known, wire.Applied)
@@ -35,7 +35,7 @@ func TestAStandInBarsOnlyAnIDWithoutAVerdict(t *testing.T) {
 func TestAnIDDoesNotOutlastItsStandIn(t *testing.T) {
 	r, a, _ := withFiveGold(t)
 	copied := commitAt(r.clock.Wall, 100, add("gold", 100))
-	row := StandIn(copied.Partition, copied.Expiring[:], r.clock.Window)
+	row := StandIn(copied.Partition, copied.Expiring[:], nil, r.clock.Window)
 	a.undo(row)
 	// As after a restore into a cluster with a longer window.
 	r.clock.Window, r.clock.Wall = 1000*time.Hour, time.UnixMilli(int64(row.Value.Deadline)).Add(time.Minute)
@@ -47,7 +47,7 @@ func TestAnIDDoesNotOutlastItsStandIn(t *testing.T) {
 func TestAStandInBarsAnIDFromFarAhead(t *testing.T) {
 	r, a, _ := withFiveGold(t)
 	ahead := commitAt(r.clock.Wall.Add(5*time.Minute), 100, add("gold", 100))
-	row := StandIn(ahead.Partition, ahead.Expiring[:], r.clock.Window)
+	row := StandIn(ahead.Partition, ahead.Expiring[:], nil, r.clock.Window)
 	a.undo(row)
 	r.clock.Wall = r.clock.Wall.Add(5 * time.Minute)
 	r.chill()

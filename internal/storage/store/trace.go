@@ -23,7 +23,7 @@ import (
 
 var splitByLoss = declined((&wire.Outcome{
 	Status:  wire.TooOld,
-	Message: "this ID's outcome was lost in a recovery, while other partitions keep their parts; `catena half-applied` names such commits",
+	Message: "another partition has its part of this ID's commit, but the home has no outcome: it was left out of an import or a copy, or lost in a recovery, after which `catena half-applied` names such commits",
 }).Append(nil))
 
 // traceVerdict is one that no call leaves. In the trace of a named ID it is followed by when its call began, and a time by which the ID ends.
@@ -112,7 +112,7 @@ func (x *execution) checkTrace(r *request, m *cross.Message) error {
 	verdict, err := x.view.verdict(trace.id())
 	if err == nil && verdict == nil {
 		var copied bool
-		if copied, err = x.hasStandIn(&trace); copied {
+		if copied, err = x.hasStandIn(&trace, false); copied {
 			err = errCopied
 		}
 	}

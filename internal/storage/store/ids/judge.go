@@ -42,6 +42,7 @@ type State struct {
 	// Mark is the name's. Beside an outcome it is needed only for a call that BeginsAfter its end.
 	Mark Mark
 	// StandIn says that an expiring ID had an outcome, or had expired, where its partition's rows have come from.
+	// Beside an outcome it says that this is a refusal, and that those rows may have the commit.
 	StandIn bool
 }
 
@@ -105,10 +106,10 @@ func Judge(c *Call, s *State) Ruling {
 	switch {
 	case !c.Named && c.Began < s.Edge:
 		return Ruling{Answer: Expired}
-	case s.Recorded:
-		return judgeRepeat(c, s)
 	case s.StandIn:
 		return Ruling{Answer: Copied}
+	case s.Recorded:
+		return judgeRepeat(c, s)
 	case c.Kind == wire.KindPeek:
 		return Ruling{Answer: NoOutcome}
 	}
