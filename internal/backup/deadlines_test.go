@@ -39,7 +39,7 @@ func TestAnExportShowsNoOverdueKey(t *testing.T) {
 	// The others are overdue once this has gone.
 	s.commit(catena.NewTxn("clock").PutFor("k", nil, lifetime+600*time.Millisecond))
 	eventually(t, "the time has come", func() bool { return must(s.client.Get(t.Context(), "clock", "k")).Kind == catena.Missing })
-	if lines := strings.Count(s.run("export", "-"), "\n"); lines > 0 {
+	if lines := strings.Count(s.run("export", "-", "--no-ids"), "\n"); lines > 0 {
 		t.Errorf("the export has %d keys", lines)
 	}
 }

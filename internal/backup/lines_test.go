@@ -72,6 +72,11 @@ func (s *site) export(flags ...string) string {
 	return string(must(os.ReadFile(file)))
 }
 
+// sortedExport is for a comparison, since each replica has its expiring IDs in an order of its own.
+func (s *site) sortedExport() string {
+	return strings.Join(slices.Sorted(strings.Lines(s.export())), "")
+}
+
 func TestImportTakesOnlyAWholeStream(t *testing.T) {
 	s := start(t, launch.Settings{Nodes: 3, Shards: 1})
 	s.commit(catena.NewTxn("p").Add("a", 1).Add("b", 2).Add("c", 3))

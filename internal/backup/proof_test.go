@@ -153,7 +153,7 @@ func TestTwoCommandsLeaveAStandbyThatNeedsNoArchive(t *testing.T) {
 	archiver.stop()
 
 	backup.RaceRounds(t, s.heads(), dir, at)
-	if s.run("promote", "--without-archive", "--accept-loss"); s.run("export", "-") != old.run("export", "-") {
+	if s.run("promote", "--without-archive", "--accept-loss"); s.sortedExport() != old.sortedExport() {
 		t.Error("the standby differs from its cluster")
 	}
 }

@@ -124,7 +124,7 @@ func TestAStandbyWhoseArchiveVanishesInARoundOpensAtTheTimeThatItNames(t *testin
 	store.Filter(nil)
 	same := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 6})
 	same.spawn(with("restore", "--at", at)...).succeeds("restored the state")
-	if s.run("export", "-") != same.run("export", "-") {
+	if s.sortedExport() != same.sortedExport() {
 		t.Errorf("the standby differs from a restore to %s", at)
 	}
 }
