@@ -21,8 +21,8 @@ type claim[T any] struct {
 	nodes []node[T]
 	place int
 	// hash is the partition's.
-	hash, serial    uint64
-	ranged, ordered bool
+	hash, serial uint64
+	ordered      bool
 }
 
 // mark is a claim's use of one key. link is what points to it.
@@ -42,8 +42,6 @@ func (c *claim[T]) blocks(partition []byte, uses Footprint) bool {
 // A claim of a few keys, such as a trade's, is in a hash table until a call with a range looks at its partition. Any other is in trees.
 type index[T any] struct {
 	claims []*claim[T]
-	// ranged has those with a range.
-	ranged []*claim[T]
 	// Each bucket has a list for each mode, the newest first.
 	buckets [][modes]*mark[T]
 	// trees has one for each mode, by the partition's hash.
@@ -82,16 +80,14 @@ func (x *index[T]) all(yield func(*T) bool) {
 // add keeps partition and uses until the claim is removed.
 func (x *index[T]) add(c *claim[T], owner *T, partition []byte, uses Footprint) {
 	x.serial++
-	c.owner, c.partition, c.uses, c.place, c.ranged = owner, partition, uses, len(x.claims), uses.ranged()
+	c.owner, c.partition, c.uses, c.place = owner, partition, uses, len(x.claims)
 	if c.hash, c.serial = maphash.Bytes(seed, partition), x.serial; uses.needsTrees() {
 		x.order(c)
 	} else {
 		x.makeBuckets(len(uses))
 		x.link(c)
 	}
-	if x.claims, x.uses = append(x.claims, c), x.uses+len(uses); c.ranged {
-		x.ranged = append(x.ranged, c)
-	}
+	x.claims, x.uses = append(x.claims, c), x.uses+len(uses)
 	x.groups[byte(c.hash)]++
 }
 
@@ -170,9 +166,7 @@ func (x *index[T]) remove(c *claim[T]) {
 	}
 	last := x.claims[len(x.claims)-1]
 	x.claims[c.place], last.place = last, c.place
-	if x.claims = slices.Delete(x.claims, len(x.claims)-1, len(x.claims)); c.ranged {
-		x.ranged = slices.DeleteFunc(x.ranged, func(other *claim[T]) bool { return other == c })
-	}
+	x.claims = slices.Delete(x.claims, len(x.claims)-1, len(x.claims))
 	x.groups[byte(c.hash)]--
 	if x.uses, c.owner = x.uses-len(c.uses), nil; len(x.claims) == 0 && len(x.buckets) > keptBuckets {
 		x.buckets = nil

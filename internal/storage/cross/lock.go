@@ -34,12 +34,12 @@ func (h *Hold) IsLock() bool {
 
 // Lock returns a partition's, or nil.
 func (t *Table) Lock(partition []byte) *Hold {
-	if len(t.holds.ranged) == 0 || !t.MayHold(partition) {
+	if len(t.locks) == 0 || !t.MayHold(partition) {
 		return nil
 	}
-	for _, c := range t.holds.ranged {
-		if bytes.Equal(c.partition, partition) && c.owner.IsLock() {
-			return c.owner
+	for _, h := range t.locks {
+		if bytes.Equal(h.Partition, partition) {
+			return h
 		}
 	}
 	return nil
@@ -47,8 +47,8 @@ func (t *Table) Lock(partition []byte) *Hold {
 
 // Locks visits them all.
 func (t *Table) Locks(visit func(*Hold) bool) {
-	for _, c := range t.holds.ranged {
-		if c.owner.IsLock() && !visit(c.owner) {
+	for _, h := range t.locks {
+		if !visit(h) {
 			return
 		}
 	}

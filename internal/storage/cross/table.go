@@ -13,6 +13,8 @@ import (
 type Table struct {
 	holds     index[Hold]
 	decisions []*Decision
+	// locks has the holds that are locks. Every call looks for one, and must not pay for the holds of scans.
+	locks []*Hold
 	// holdOf and decisionOf go by attempt. A decision is under the names of all its guests.
 	holdOf     byName[*Hold]
 	decisionOf byName[*Decision]
@@ -81,7 +83,9 @@ func (t *Table) AddHold(h *Hold) {
 	t.EndHold(h.Name)
 	t.holdOf.put(h.Name, h)
 	t.size, t.room = t.size+len(h.encoded), t.room+h.Room
-	t.holds.add(&h.claim, h, h.Partition, h.Uses)
+	if t.holds.add(&h.claim, h, h.Partition, h.Uses); h.Uses.ranged() && h.IsLock() {
+		t.locks = append(t.locks, h)
+	}
 }
 
 // EndHold removes an attempt's hold, if it has one.
@@ -95,6 +99,9 @@ func (t *Table) endHold(h *Hold) {
 	t.holdOf.take(h.Name)
 	t.size, t.room = t.size-len(h.encoded), t.room-h.Room
 	t.stir(&h.behind)
+	if len(t.locks) > 0 && h.IsLock() {
+		t.locks = slices.DeleteFunc(t.locks, func(other *Hold) bool { return other == h })
+	}
 	if t.holds.remove(&h.claim); cap(h.encoded) <= mostPooled {
 		h.reply = nil
 		holdPool.Put(h)
