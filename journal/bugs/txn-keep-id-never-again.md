@@ -4,6 +4,6 @@
 
 **Cause.** The command sent no beginning, so the mark stayed for good.
 
-**Fix.** With that flag each run is a new call, as with `add`. It has no cost.
+**Fix.** With that flag each run is a new call, as with `add`. It has no cost. The first fix set `began_at_ms`, which forbids offers, so the command was too old for a minute after `forget-ids`. Now the client dates the call.
 
 **Test.** `TestNamedIDsEndAndMoveWithTheirRealm`.

@@ -10,4 +10,4 @@
 
 **Test.** "a node of an earlier release gets a write without its beginning, unless the ID must end".
 
-**Cost.** One more round trip through such a node.
+**Cost.** One more round trip through such a node. The fallback and its test went with the support for nodes before 0.7.0.
