@@ -54,6 +54,7 @@ func (p Position) String() string { return fmt.Sprintf("%d.%d", p.Epoch, p.Seq) 
 type Entry struct {
 	Position
 	Payload []byte
+	Sum     EntrySum
 }
 
 // Span is the sequence numbers from First to Last, both included.

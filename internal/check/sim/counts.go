@@ -66,6 +66,7 @@ const (
 	OwnLogReads
 	OtherLogReads
 	Receipts
+	FlippedBits
 	Snapshots
 	Erasures
 	LateNodes
@@ -101,7 +102,7 @@ var counterNames = [counters]string{
 	"steps that a standby took", "standbys promoted",
 	"flushes", "audits of a database",
 	"uncommitted entries dropped",
-	"trimmed tables", "reads of the own log", "reads of another log", "receipts", "snapshots installed", "copies erased",
+	"trimmed tables", "reads of the own log", "reads of another log", "receipts", "entries with a flipped bit", "snapshots installed", "copies erased",
 	"nodes that a recovery did without", "copies kept under an alarm", "logs whose last writes were set aside", "recoveries that lost acknowledged writes",
 	"halts of an old service", "rebuilds of the service", "shards that memos vouch for", "nodes found slow",
 	"copies refused for want of room", "drains that wait for room", "sets of lasting cuts", "levels put in force", "nodes taken back to an older program",

@@ -7,6 +7,7 @@ import (
 
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/cross"
@@ -77,8 +78,15 @@ func (p peers) Send(to cluster.Peer, id cluster.ShardID, encode func([]byte) []b
 	if w.trace != nil {
 		p.logf("%s shard %d sends %s (lost: %v) %s", p.node.name, id, to.Node, lost, p.describe(data))
 	}
+	if m != nil && len(m.Sums) > 0 && target != nil {
+		target.checkReaches(release.Level3, "an entry's checksum")
+	}
 	if lost {
-		return
+		// Half of what chance would lose arrives damaged instead.
+		if target == nil || w.blocked(link{p.node, target.node}, 0) || w.counts[Messages]%2 == 0 || !canFlip(m) {
+			return
+		}
+		data = w.flip(data, m)
 	}
 	from := p.peer
 	receive := func() { target.receive(from, id, data) }
@@ -95,6 +103,19 @@ func (p peers) Send(to cluster.Peer, id cluster.ShardID, encode func([]byte) []b
 	arrival := max(w.now+w.slowedBy(p.node, cluster.Trip)+w.around(w.hop), p.lastArrival[target])
 	p.lastArrival[target] = arrival
 	target.after(arrival-w.now, receive)
+}
+
+// canFlip reports whether a message ends with bytes that only the head's checksum guards, as in a member's memory.
+// The transport's own checks make any other damage a loss.
+func canFlip(m *chain.Message) bool {
+	return m != nil && len(m.Sums) > 0 && len(m.Payloads[len(m.Payloads)-1]) > 0
+}
+
+func (w *world) flip(data []byte, m *chain.Message) []byte {
+	w.counts[FlippedBits]++
+	data = slices.Clone(data)
+	data[len(data)-1-w.random.IntN(len(m.Payloads[len(m.Payloads)-1]))] ^= 1 << w.random.IntN(8)
+	return data
 }
 
 // encode carves messages out of large blocks, which is far cheaper than an allocation each.

@@ -35,15 +35,15 @@ func sameEntries(a, b []cluster.Entry) bool {
 }
 
 func FuzzDecodeEntries(f *testing.F) {
-	whole := Batch{someEntries, 300}.encode()
+	whole := Batch{someEntries, 300}.encode(true)
 	f.Add(whole)
 	f.Add(whole[:len(whole)-1])
 	f.Fuzz(func(t *testing.T, b []byte) {
-		batch, err := decodeBatch(b)
+		batch, err := decodeBatch(b, true)
 		if err != nil && batch.Entries != nil {
 			t.Fatal("got entries with an error")
 		}
-		if again, err := decodeBatch(batch.encode()); err != nil || again.CopySize != batch.CopySize || !sameEntries(again.Entries, batch.Entries) {
+		if again, err := decodeBatch(batch.encode(true), true); err != nil || again.CopySize != batch.CopySize || !sameEntries(again.Entries, batch.Entries) {
 			t.Fatalf("%v became %v (%v)", batch, again, err)
 		}
 	})
@@ -98,7 +98,7 @@ func TestALargeEntryIsInMemoryOnceAsItArrives(t *testing.T) {
 	const size = 8 << 20
 	entries := []cluster.Entry{{Position: cluster.Position{Epoch: 1, Seq: 7}, Payload: make([]byte, size)}}
 	var answer bytes.Buffer
-	_, _ = inPieces(&answer).Write(Batch{Entries: entries}.encode())
+	_, _ = inPieces(&answer).Write(Batch{Entries: entries}.encode(false))
 	c := clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(answer.Bytes()))
 	}))

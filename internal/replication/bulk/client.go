@@ -51,6 +51,10 @@ func (c *Client) Entries(ctx context.Context, source cluster.Peer, shard cluster
 	from := origin{source.Node, shard}
 	lenience := c.waits.lenience(from)
 	path := fmt.Sprintf("%s?shard=%d&first=%d&last=%d", entriesPath, shard, span.First, span.Last)
+	summed := c.levels().InForce >= release.Level3
+	if summed {
+		path += "&" + withSums
+	}
 	stream, err := c.request(ctx, http.MethodGet, source.Node, path, entriesPatience)
 	if err != nil {
 		return Batch{}, err
@@ -64,7 +68,7 @@ func (c *Client) Entries(ctx context.Context, source cluster.Peer, shard cluster
 	if c.waits.note(from, lenience, err); err != nil {
 		return Batch{}, err
 	}
-	return decodeBatch(body.Bytes())
+	return decodeBatch(body.Bytes(), summed)
 }
 
 // Request calls a path on a node of this cluster. It fails, as does reading

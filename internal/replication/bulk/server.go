@@ -107,7 +107,7 @@ func (s *Server) serveEntries(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	body := Batch{entries, s.disk().Shards[shard]}.encode()
+	body := Batch{entries, s.disk().Shards[shard]}.encode(r.URL.Query().Has(withSums))
 	lease.Set(len(body))
 	out := throttled{r.Context(), inPieces(watched{w, account}), s.limiter, transport.Queueing}
 	// With a length the receiver sees each byte as it comes, and takes no slow link for a silent one.
@@ -151,25 +151,34 @@ func (t throttled) Write(p []byte) (written int, err error) {
 	return written, err
 }
 
-func (batch Batch) encode() []byte {
+// withSums is the parameter that asks for each entry's sum. It needs release.Level3.
+const withSums = "sums"
+
+func (batch Batch) encode(summed bool) []byte {
 	size := binary.MaxVarintLen64
 	for _, e := range batch.Entries {
-		size += 3*binary.MaxVarintLen64 + len(e.Payload)
+		size += 4*binary.MaxVarintLen64 + len(e.Payload)
 	}
 	b := binary.AppendUvarint(make([]byte, 0, size), uint64(batch.CopySize))
 	for _, e := range batch.Entries {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(e.Epoch)), uint64(e.Seq))
-		b = wire.AppendBytes(b, e.Payload)
+		if b = wire.AppendBytes(b, e.Payload); summed {
+			b = binary.AppendUvarint(b, uint64(e.Sum))
+		}
 	}
 	return b
 }
 
-func decodeBatch(b []byte) (Batch, error) {
+func decodeBatch(b []byte, summed bool) (Batch, error) {
 	d := wire.NewDecoder(b)
 	batch := Batch{CopySize: int64(d.Uvarint())}
 	for d.More() {
 		at := cluster.Position{Epoch: cluster.Epoch(d.Uvarint()), Seq: cluster.Seq(d.Uvarint())}
-		batch.Entries = append(batch.Entries, cluster.Entry{Position: at, Payload: d.Bytes()})
+		e := cluster.Entry{Position: at, Payload: d.Bytes()}
+		if summed {
+			e.Sum = cluster.EntrySum(d.Uvarint())
+		}
+		batch.Entries = append(batch.Entries, e)
 	}
 	if err := d.Err(); err != nil {
 		return Batch{}, err

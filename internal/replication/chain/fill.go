@@ -150,6 +150,7 @@ func (r *Replica) prefersSnapshot(first cluster.Seq) bool {
 
 func (r *Replica) gapFetched(entries []cluster.Entry, err error) {
 	f := &r.fill
+	entries, err = r.leadingIntact(f.read.source, entries, err)
 	entries = r.finishRead(&f.read, entries, err)
 	if len(entries) == 0 && f.beyond {
 		f.asked, f.pause = f.asked+1, retryTicks

@@ -24,6 +24,11 @@ type Host interface {
 	// that is not on h.Table.
 	SaveHistory(h cluster.History) Ticket
 
+	// Refused says that an entry has come with a payload that fails its sum.
+	Refused(from cluster.Peer, at cluster.Position)
+	// MemoryFailed says that the replica's own payload of an entry has changed since it was checked. The node must stop.
+	MemoryFailed(at cluster.Position)
+
 	// Apply gives the database the next committed entry. It returns false if
 	// the database has no room; the replica then offers it again at each Flush.
 	Apply(e cluster.Entry) bool

@@ -31,7 +31,8 @@ type testHost struct {
 	latest  cluster.Report
 	gone    bool
 
-	asideJobs []JobID
+	asideJobs       []JobID
+	refused, failed []cluster.Position
 	// fetchTicks, if set, says how long a fetch takes.
 	fetchTicks func(source cluster.Peer) int
 }
@@ -153,3 +154,6 @@ func (h *testHost) SetAside(job JobID, _ cluster.Epoch, _ cluster.Seq) {
 }
 
 func (h *testHost) resident() int { return h.recent.bytes() + h.replay.entries.bytes() }
+
+func (h *testHost) Refused(_ cluster.Peer, at cluster.Position) { h.refused = append(h.refused, at) }
+func (h *testHost) MemoryFailed(at cluster.Position)            { h.failed = append(h.failed, at) }

@@ -81,8 +81,9 @@ func (l *ledger) markAbsorbed(p cluster.Position) {
 // logRead is a Host.Fetch that is under way.
 type logRead struct {
 	// job is zero if there is none.
-	job  JobID
-	span cluster.Span
+	job    JobID
+	source cluster.Peer
+	span   cluster.Span
 	// failed puts off the next read of this node's own log until the next tick.
 	failed bool
 }
@@ -90,7 +91,7 @@ type logRead struct {
 func (l *logRead) idle() bool { return l.job == 0 && !l.failed }
 
 func (r *Replica) startRead(read *logRead, source cluster.Peer, span cluster.Span) {
-	*read = logRead{job: r.newJob(), span: span}
+	*read = logRead{job: r.newJob(), source: source, span: span}
 	r.host.Fetch(read.job, source, span)
 }
 

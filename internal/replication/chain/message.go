@@ -13,7 +13,7 @@ type Kind byte
 
 // The kinds of message.
 const (
-	// KindEntries goes to the successor: Payloads, numbered from First, with Mark,
+	// KindEntries goes to the successor: Payloads, numbered from First, with Sums, Mark,
 	// Floor, Commit, WantReceipt, and Table if the successor may lack it.
 	KindEntries Kind = iota + 1
 	// KindResend asks the predecessor to go on from First. Zero asks for the table.
@@ -38,6 +38,8 @@ type Message struct {
 	First       cluster.Seq
 	Payloads    [][]byte
 	WantReceipt bool
+	// Sums is empty, or has that of each payload. It needs release.Level3.
+	Sums []cluster.EntrySum
 
 	Mark, Floor, Commit cluster.Seq
 	Round               ReadRound
@@ -49,9 +51,11 @@ type Message struct {
 // The first byte holds the version, a flag and the kind.
 const (
 	messageVersion = 1
-	versionShift   = 4
-	receiptBit     = 1 << 3
-	kindMask       = receiptBit - 1
+	// summedVersion has a sum before each payload, XOR the low half of the entry's number, which is so checked too.
+	summedVersion = 2
+	versionShift  = 4
+	receiptBit    = 1 << 3
+	kindMask      = receiptBit - 1
 )
 
 const (
@@ -63,6 +67,9 @@ const (
 // Append encodes m.
 func (m *Message) Append(b []byte) []byte {
 	first := messageVersion<<versionShift | byte(m.Kind)
+	if len(m.Sums) > 0 {
+		first = summedVersion<<versionShift | byte(m.Kind)
+	}
 	if m.WantReceipt {
 		first |= receiptBit
 	}
@@ -74,7 +81,10 @@ func (m *Message) Append(b []byte) []byte {
 		for _, opening := range m.Table {
 			b = appendSeqs(binary.AppendUvarint(b, uint64(opening.Epoch)), opening.Seq)
 		}
-		for _, payload := range m.Payloads {
+		for i, payload := range m.Payloads {
+			if len(m.Sums) > 0 {
+				b = binary.LittleEndian.AppendUint32(b, uint32(m.Sums[i])^m.lowNumber(i))
+			}
 			b = wire.AppendBytes(b, payload)
 		}
 	case KindResend:
@@ -91,6 +101,8 @@ func (m *Message) Append(b []byte) []byte {
 	return b
 }
 
+func (m *Message) lowNumber(i int) uint32 { return uint32(m.First) + uint32(i) }
+
 func appendSeqs(b []byte, seqs ...cluster.Seq) []byte {
 	for _, seq := range seqs {
 		b = binary.AppendUvarint(b, uint64(seq))
@@ -102,19 +114,25 @@ func appendSeqs(b []byte, seqs ...cluster.Seq) []byte {
 func (m *Message) Decode(b []byte) error {
 	d := wire.NewDecoder(b)
 	first := d.Byte()
-	if version := first >> versionShift; version != messageVersion && d.Err() == nil {
-		return fmt.Errorf("the replication message has version %d, and this program knows only version %d", version, messageVersion)
+	version := first >> versionShift
+	if version != messageVersion && version != summedVersion && d.Err() == nil {
+		return fmt.Errorf("the replication message has version %d, and this program knows only versions %d and %d", version, messageVersion, summedVersion)
 	}
 	clear(m.Payloads)
 	*m = Message{
 		Kind: Kind(first & kindMask), WantReceipt: first&receiptBit != 0, Epoch: cluster.Epoch(d.Uvarint()),
-		Table: m.Table[:0], Payloads: m.Payloads[:0],
+		Table: m.Table[:0], Payloads: m.Payloads[:0], Sums: m.Sums[:0],
 	}
 	switch m.Kind {
 	case KindEntries:
 		m.First, m.Mark, m.Floor, m.Commit = decodeSeq(&d), decodeSeq(&d), decodeSeq(&d), decodeSeq(&d)
 		m.decodeTable(&d)
 		for d.More() && len(m.Payloads) < maxPayloads {
+			if version == summedVersion {
+				if sum := d.Fixed(4); d.Err() == nil {
+					m.Sums = append(m.Sums, cluster.EntrySum(binary.LittleEndian.Uint32(sum)^m.lowNumber(len(m.Sums))))
+				}
+			}
 			m.Payloads = append(m.Payloads, d.Bytes())
 		}
 	case KindResend:

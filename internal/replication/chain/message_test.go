@@ -15,6 +15,7 @@ var sampleMessages = []Message{
 		Kind: KindEntries, Epoch: 300, First: 9, WantReceipt: true,
 		Table: cluster.EpochTable{{Epoch: 1, Seq: 1}, {Epoch: 300, Seq: 9}}, Payloads: [][]byte{{}, []byte("trade"), {}},
 	},
+	{Kind: KindEntries, Epoch: 2, First: 1 << 33, Payloads: [][]byte{{}, []byte("trade")}, Sums: []cluster.EntrySum{0, 0xfedcba98}},
 	{Kind: KindResend, Epoch: 1, First: 5},
 	{Kind: KindReceipt, Epoch: 1, First: 5, Mark: 4},
 	{Kind: KindReturn, Epoch: 1, Mark: 4, Floor: 2},
@@ -44,7 +45,7 @@ func TestBadMessagesAreRefused(t *testing.T) {
 			t.Errorf("the %s one is accepted", name)
 		}
 	}
-	if err := new(Message).Decode([]byte{0x21, 1}); err == nil || !strings.Contains(err.Error(), "version 2") {
+	if err := new(Message).Decode([]byte{0x31, 1}); err == nil || !strings.Contains(err.Error(), "version 3") {
 		t.Errorf("an unknown version gives %v", err)
 	}
 }

@@ -239,7 +239,7 @@ func (r *Replica) Propose(payload []byte) cluster.Position {
 		panic("chain: Propose on a replica that is not leading")
 	}
 	at := r.Next()
-	r.appendNext(cluster.Entry{Position: at, Payload: payload})
+	r.appendNext(cluster.Entry{Position: at, Payload: payload}.Summed())
 	return at
 }
 
@@ -282,7 +282,7 @@ func (r *Replica) newJob() JobID {
 
 // message returns the shared outgoing message, blank but for its kind and epoch.
 func (r *Replica) message(kind Kind) *Message {
-	r.out = Message{Kind: kind, Epoch: r.config.Epoch, Payloads: r.out.Payloads[:0]}
+	r.out = Message{Kind: kind, Epoch: r.config.Epoch, Payloads: r.out.Payloads[:0], Sums: r.out.Sums[:0]}
 	return &r.out
 }
 

@@ -82,10 +82,17 @@ func (r *Replica) receiveEntries(m *Message) {
 		r.up.lacking = true
 		return
 	}
-	for i, payload := range m.Payloads {
-		if seq := m.First + cluster.Seq(i); seq == r.last+1 {
-			r.appendNext(cluster.Entry{Position: r.position(seq), Payload: payload})
+	for i := range m.Payloads {
+		if m.First+cluster.Seq(i) != r.last+1 {
+			continue
 		}
+		e, intact := r.entryOf(m, i)
+		if !intact {
+			r.host.Refused(r.config.Members[r.index-1].Peer, e.Position)
+			r.up.lacking = true
+			return
+		}
+		r.appendNext(e)
 	}
 	if m.WantReceipt {
 		r.up.receiptDue, r.up.receiptWanted, r.up.receiptSent = true, r.last, 0
@@ -149,6 +156,7 @@ func (r *Replica) receiveResend(m *Message) {
 		r.restartDownstream()
 		return
 	}
+	r.checkRefused(m.First)
 	r.down.rewind(m.First)
 }
 
@@ -190,7 +198,7 @@ func (r *Replica) sendBatch(source *window) {
 		if len(m.Payloads) > 0 && bytes+len(e.Payload) > r.limits.Message {
 			break
 		}
-		m.Payloads = append(m.Payloads, e.Payload)
+		m.Payloads, m.Sums = append(m.Payloads, e.Payload), append(m.Sums, e.Sum)
 		bytes += len(e.Payload)
 		down.next++
 	}

@@ -39,7 +39,7 @@ func (h host) SetAside(job chain.JobID, epoch cluster.Epoch, after cluster.Seq) 
 }
 
 // logged yields the entries in spans, after a number, that the log still has. It reads one at
-// a time, since a read that meets damage loses all that it has asked for.
+// a time, since a read stops at an entry that is lost.
 func (r *replica) logged(spans []cluster.Span, after cluster.Seq) iter.Seq2[cluster.Entry, error] {
 	return func(yield func(cluster.Entry, error) bool) {
 		lease := r.set.Ledger.Replication.Lease()

@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"fmt"
+
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/store"
@@ -14,6 +17,9 @@ func (h host) Send(to cluster.Peer, m *chain.Message) {
 	// Entries that are sent again would only be turned away again.
 	if m.Kind == chain.KindResend && h.follower.turnedAway > 0 {
 		return
+	}
+	if h.level < release.Level3 {
+		m.Sums = m.Sums[:0]
 	}
 	if m.Unhurried {
 		h.set.Peers.SendLater(to, h.shard, m.Append)
@@ -43,7 +49,19 @@ func (h host) logEntry(e cluster.Entry) chain.Ticket {
 		h.noteStandInLog(len(e.Payload))
 		return h.issued(h.log.Append(e))
 	}
-	return h.issued(h.log.AppendDrafting(e, store.ValuesToDraft(e.Payload)))
+	values := store.ValuesToDraft(e.Payload)
+	if len(values) > 0 && h.level < release.Level3 {
+		e.Sum = 0
+	}
+	return h.issued(h.log.AppendDrafting(e, values))
+}
+
+func (h host) Refused(from cluster.Peer, at cluster.Position) {
+	h.logger.Error("refused an entry that fails its checksum; check the memory of both machines", "entry", at, "from", from)
+}
+
+func (h host) MemoryFailed(at cluster.Position) {
+	h.set.Fatal(fmt.Errorf("entry %v of shard %d has changed in memory; check this machine's memory", at, h.shard))
 }
 
 func (h host) SaveHistory(history cluster.History) chain.Ticket {

@@ -78,6 +78,7 @@ type drafts struct {
 }
 
 // AppendDrafting is Append for an entry with these large values, which it puts in a draft if it can.
+// Such an entry may have a sum only from release.Level3 on.
 func (s *Shard) AppendDrafting(e cluster.Entry, values []packs.Value) chain.Ticket {
 	if len(values) > 0 {
 		if t, ok := s.appendHollow(hollow(s.id, e, values), values); ok {

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,6 +19,8 @@ import (
 // addressSize is the length of a draft's ID and an offset in it.
 const addressSize = 8 + 4
 
+const sumSize = 4
+
 // hollowed is an entry that has been taken apart.
 type hollowed struct {
 	record
@@ -30,11 +33,15 @@ type hollowed struct {
 func hollow(id cluster.ShardID, e cluster.Entry, values []packs.Value) *hollowed {
 	const mostForValue = 2*binary.MaxVarintLen32 + 4
 	h := &hollowed{record: record{kind: kindHollow, shard: id, Entry: e}, frames: make([]blocks.Frame, len(values))}
-	room := binary.MaxVarintLen32 + len(e.Payload) + addressSize
+	room := sumSize + binary.MaxVarintLen32 + len(e.Payload) + addressSize
 	for _, v := range values {
 		room += mostForValue - (v.End - v.Start)
 	}
-	b, at := appendNumbers(make([]byte, 0, room), uint64(len(values))), 0
+	b, at := make([]byte, 0, room), 0
+	if e.Sum != 0 {
+		h.kind, b = kindSummedHollow, le.AppendUint32(b, uint32(e.Sum))
+	}
+	b = appendNumbers(b, uint64(len(values)))
 	for i, v := range values {
 		frame := blocks.NewFrame(v.Name, e.Payload[v.Start:v.End])
 		b = cavity{before: e.Payload[at:v.Start], sum: frame.Sum(), Place: frame.At(0)}.append(b)
@@ -82,17 +89,24 @@ type shell struct {
 	rest     []byte
 	// size is that of all its blocks.
 	size uint32
+	// sum is that of the whole entry, if the record has it.
+	sum cluster.EntrySum
 }
 
 func decodeShell(r *record) (s shell, err error) {
 	// No entry is larger, so no sum of sizes below it overflows.
 	const mostBlocks = maxBacklog
 	end := len(r.Payload)
-	if r.kind == kindHollow {
+	if r.kind != kindScattered {
 		end = max(end-addressSize, 0)
 	}
 	d := newDecoder(r.Payload[:end])
 	draft, offset := decodeAddress(r.Payload[end:])
+	if r.kind == kindSummedHollow {
+		if sum := d.Fixed(sumSize); d.Err() == nil {
+			s.sum = cluster.EntrySum(le.Uint32(sum))
+		}
+	}
 	for n := d.Uvarint(); n > 0 && d.Err() == nil; n-- {
 		c := cavity{before: d.Bytes(), draft: draft}
 		c.Place = blocks.Place{Offset: offset + s.size, Size: uint32(d.upTo(uint64(mostBlocks - s.size))), Bare: r.kind == kindScattered}
@@ -114,18 +128,25 @@ type draftReader struct {
 	blocks  []byte
 }
 
-// fill returns the entry's payload, given its synced record in f.
-func (r *draftReader) fill(f *file, rec *record) (payload []byte, err error) {
+// fill returns the whole entry, given its synced record in f.
+func (r *draftReader) fill(f *file, rec *record) (cluster.Entry, error) {
 	s, err := decodeShell(rec)
 	if err != nil {
-		return nil, damage(f, err.Error())
+		return cluster.Entry{}, damage(f, err.Error())
 	}
-	payload = make([]byte, 0, len(rec.Payload)+int(s.size))
+	payload := make([]byte, 0, len(rec.Payload)+int(s.size))
 	err = r.values(f, s, func(c cavity, value []byte) error {
 		payload = append(append(payload, c.before...), value...)
 		return nil
 	})
-	return append(payload, s.rest...), err
+	if err != nil {
+		return cluster.Entry{}, err
+	}
+	e := cluster.Entry{Position: rec.Position, Payload: append(payload, s.rest...), Sum: s.sum}
+	if !e.Intact() {
+		return cluster.Entry{}, damage(f, fmt.Sprintf("entry %v of shard %d fails its head's check", e.Position, rec.shard))
+	}
+	return e.Summed(), nil
 }
 
 // check reads the values of a record in f, and calls each with their draft open.

@@ -1,6 +1,10 @@
 package wal
 
-import "example.com/catena/internal/base/cluster"
+import (
+	"errors"
+
+	"example.com/catena/internal/base/cluster"
+)
 
 // Loss is a span of entries that the log held, and could not read back.
 type Loss struct {
@@ -21,20 +25,46 @@ func (s *Shard) Losses() (losses []Loss) {
 	return losses
 }
 
-// loseLocked drops the entries of a run whose read has failed. Those that have
-// moved since were read from a file that was being recycled, and are not lost.
-func (s *Shard) loseLocked(failed run, cause error) {
-	for _, r := range s.index.within(failed.Span) {
-		if r.file != failed.file || r.epoch != failed.epoch {
-			continue
+// sift reads a run again whose read has failed, in ever smaller parts, and returns the entries that fail even alone.
+// So a bad entry takes no readable one with it, and an error that has passed takes none at all.
+func (l *Log) sift(id cluster.ShardID, failed run) (losses []Loss, _ error) {
+	for budget := chunkSize; failed.First <= failed.Last; {
+		source := l.newReader(failed.file)
+		read, _, err := readRun(source, id, failed, budget, nil, func(record) struct{} { return struct{}{} })
+		switch err = errors.Join(err, source.close()); {
+		case err == nil:
+			failed.First, budget = failed.First+cluster.Seq(len(read)), min(max(2*budget, headerSize), chunkSize)
+		case !errors.Is(err, ErrDamaged):
+			return nil, err
+		case budget > 0:
+			budget /= 16
+		default:
+			if n := len(losses); n == 0 || losses[n-1].Last+1 < failed.First {
+				losses = append(losses, Loss{cluster.Span{First: failed.First}, err})
+			}
+			losses[len(losses)-1].Last = failed.First
+			failed.First++
 		}
-		next := s.holdings
-		next.index = s.index.within(from(0))
-		next.lose(r.Span)
-		s.replaceLocked(next)
-		s.losses = append(s.losses, Loss{r.Span, cause})
-		s.hasLosses.Store(true)
-		s.noteLocked(kindLoss, appendSpan(nil, r.Span))
+	}
+	return losses, nil
+}
+
+// loseLocked drops the entries that sift has found in a run. Those that have
+// moved since were read from a file that was being recycled, and are not lost.
+func (s *Shard) loseLocked(failed run, losses []Loss) {
+	for _, loss := range losses {
+		for _, r := range s.index.within(loss.Span) {
+			if r.file != failed.file || r.epoch != failed.epoch {
+				continue
+			}
+			next := s.holdings
+			next.index = s.index.within(from(0))
+			next.lose(r.Span)
+			s.replaceLocked(next)
+			s.losses = append(s.losses, Loss{r.Span, loss.Cause})
+			s.hasLosses.Store(true)
+			s.noteLocked(kindLoss, appendSpan(nil, r.Span))
+		}
 	}
 }
 

@@ -122,7 +122,7 @@ func (c *checkpoint) replay(f *file, r *record) error {
 	}
 	d := newDecoder(r.Payload)
 	switch r.kind {
-	case kindHollow, kindScattered:
+	case kindHollow, kindScattered, kindSummedHollow:
 		s, err := decodeShell(r)
 		if err != nil {
 			return err

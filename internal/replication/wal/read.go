@@ -12,7 +12,7 @@ import (
 // It stops at a gap and before about maxBytes, but returns at least one entry
 // if the first is held. It waits for the disk. The caller owns the payloads.
 //
-// Entries that turn out to be damaged or unreadable are lost: the log no longer
+// Entries that turn out to be damaged or unreadable are lost, and no others: the log no longer
 // holds them, and tells their shard through Losses.
 func (l *Log) Read(id cluster.ShardID, span cluster.Span, maxBytes int) ([]cluster.Entry, error) {
 	for {
@@ -24,8 +24,12 @@ func (l *Log) Read(id cluster.ShardID, span cluster.Span, maxBytes int) ([]clust
 		if !errors.Is(err, ErrDamaged) {
 			return entries, err
 		}
+		losses, err := l.sift(id, failed)
+		if err != nil {
+			return nil, err
+		}
 		l.mu.Lock()
-		l.shards[id].loseLocked(failed, err)
+		l.shards[id].loseLocked(failed, losses)
 		l.mu.Unlock()
 	}
 }

@@ -73,12 +73,12 @@ func readRun[T any](r *reader, id cluster.ShardID, part run, budget int, entries
 		offset, size := slotAt(slots, i)
 		want := cluster.Position{Epoch: part.epoch, Seq: part.First + cluster.Seq(i)}
 		var rec record
-		if !rec.decode(data[:size], r.file.salt, offset) ||
+		if !rec.decode(data[:size], r.file.salt, offset) || rec.size() != int(size) ||
 			rec.kind != kindEntry && !rec.kind.lacksValues() || rec.shard != id || rec.Position != want {
 			return nil, 0, damage(r.file, fmt.Sprintf("entry %v of shard %d fails its check", want, id))
 		}
 		if budget -= int(size); rec.kind.lacksValues() {
-			if rec.Payload, err = r.fill(&rec); err != nil {
+			if rec.Entry, err = r.fill(&rec); err != nil {
 				return nil, 0, err
 			}
 			budget -= len(rec.Payload)
@@ -93,10 +93,10 @@ func readRun[T any](r *reader, id cluster.ShardID, part run, budget int, entries
 	return entries, budget, nil
 }
 
-// fill returns the whole payload of a hollow record. Its values can be read only once they are written.
-func (r *reader) fill(rec *record) ([]byte, error) {
+// fill returns the whole entry of a hollow record. Its values can be read only once they are written.
+func (r *reader) fill(rec *record) (cluster.Entry, error) {
 	if err := r.log.awaitValues(place{r.file.number, rec.offset}); err != nil {
-		return nil, err
+		return cluster.Entry{}, err
 	}
 	return r.drafts.fill(r.file, rec)
 }
@@ -128,10 +128,16 @@ func (r *reader) gather(slots, data []byte) (err error) {
 		if length == wanted {
 			err = r.readAt(data[:length], start)
 		} else {
-			err = r.readAt(scratch[:length], start)
-			for i, at := 0, 0; i < count; i++ {
+			// A bad block may lie among the bytes that are not wanted. Each record is then read alone.
+			together := r.readAt(scratch[:length], start) == nil
+			for i, rest := 0, data; i < count && err == nil; i++ {
 				offset, size := slotAt(slots, i)
-				at += copy(data[at:], scratch[offset-start:][:size])
+				if together {
+					copy(rest, scratch[offset-start:][:size])
+				} else {
+					err = r.readAt(rest[:size], offset)
+				}
+				rest = rest[size:]
 			}
 		}
 		if err != nil {

@@ -40,10 +40,14 @@ const (
 	kindHollow
 	// kindScattered is one whose values each have an address of their own. Only release 0.6.0 wrote it.
 	kindScattered
+	// kindSummedHollow is a hollow entry behind the sum of the whole one. It needs release.Level3.
+	kindSummedHollow
 )
 
 // lacksValues reports whether it is a kind of entry that refers to drafts.
-func (k kind) lacksValues() bool { return k == kindHollow || k == kindScattered }
+func (k kind) lacksValues() bool {
+	return k == kindHollow || k == kindScattered || k == kindSummedHollow
+}
 
 const (
 	headerSize  = 40
@@ -75,8 +79,8 @@ func (r *record) end() uint32 { return r.offset + uint32(r.size()) }
 func roundUp(n, powerOfTwo int) int { return (n + powerOfTwo - 1) &^ (powerOfTwo - 1) }
 
 // payloadSum is the part of a record's checksum that does not depend on its
-// place, so that it can be worked out before the log's lock is taken.
-func payloadSum(payload []byte) uint32 { return crc32.Checksum(payload, castagnoli) }
+// place, so that it can be worked out before the log's lock is taken. For an entry it is the cluster.EntrySum.
+func payloadSum(payload []byte) uint32 { return uint32(cluster.SumOf(payload)) }
 
 // The file's salt is split between the tag and the checksum. So neither the
 // old content of a recycled file nor a user's bytes can pass as a record.
@@ -121,7 +125,8 @@ func (r *record) decode(b []byte, salt uint64, offset uint32) bool {
 	r.Epoch = cluster.Epoch(le.Uint64(b[24:]))
 	r.Seq = cluster.Seq(le.Uint64(b[32:]))
 	r.Payload = b[headerSize:end:end]
-	return le.Uint32(b[4:]) == recordSum(salt, b, payloadSum(r.Payload))
+	r.Sum = cluster.SumOf(r.Payload)
+	return le.Uint32(b[4:]) == recordSum(salt, b, uint32(r.Sum))
 }
 
 // records yields every valid record in a file's content, also those that

@@ -37,7 +37,12 @@ func (l *Log) recoverIntact(found []*file) (*checkpoint, uint64, error) {
 			break
 		}
 		var err error
-		if data, err = l.load(f, f.size, data); err != nil {
+		data, err = l.load(f, f.size, data)
+		if errors.Is(err, errUnreadable) && f.number == newest.number && !hasRecords(data, f.salt) {
+			// It may be a spare whose making has failed. It counts as missing, which is damage if its predecessor names it.
+			delete(sizes, f.fileID)
+			continue
+		} else if err != nil {
 			return nil, 0, err
 		}
 		torn, err := l.findTears(f, data)
@@ -59,6 +64,13 @@ func (l *Log) recoverIntact(found []*file) (*checkpoint, uint64, error) {
 		return nil, 0, ErrDamaged
 	}
 	return emptyState(), 1, nil
+}
+
+func hasRecords(data []byte, salt uint64) bool {
+	for range records(data, salt) {
+		return true
+	}
+	return false
 }
 
 // tears says for some shards where their first record lies whose values were never synced.
@@ -89,9 +101,8 @@ func (l *Log) findTears(f *file, data []byte) (_ tears, err error) {
 		}
 		switch err := values.secure(f, &r); {
 		case err == nil:
-		case errors.Is(err, errUnreadable):
-			// Nothing says that it was never written, so the entry counts as lost when it is read.
 		case errors.Is(err, ErrDamaged):
+			// That includes an error of the disk, which is how some file systems answer for a write that has failed.
 			torn[r.shard] = r.offset
 		default:
 			return nil, err

@@ -60,10 +60,10 @@ func (s *Shard) Synced() chain.Ticket {
 }
 
 // Append logs e, in place of any entry with its sequence number. The payload
-// must not change until the ticket is synced.
+// must not change until the ticket is synced. The record takes e's sum, if it has one, without a check.
 func (s *Shard) Append(e cluster.Entry) chain.Ticket {
 	r := record{kind: kindEntry, shard: s.id, Entry: e}
-	sum := payloadSum(e.Payload)
+	sum := uint32(e.Summed().Sum)
 	s.log.mu.Lock()
 	defer s.log.mu.Unlock()
 	if s.index.has(e.Position) {

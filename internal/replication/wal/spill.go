@@ -30,8 +30,14 @@ func (p *spiller) spillLocked(s *Shard, runs index, segment *file) error {
 		return err
 	})
 	if errors.Is(err, ErrDamaged) {
-		s.loseLocked(sources[len(tracks)], err)
-		return l.unlocked(func() error { return l.removeFiles([]*file{spill}) })
+		failed := sources[len(tracks)]
+		var losses []Loss
+		err := l.unlocked(func() (err error) {
+			losses, err = l.sift(s.id, failed)
+			return errors.Join(err, l.removeFiles([]*file{spill}))
+		})
+		s.loseLocked(failed, losses)
+		return err
 	}
 	if err != nil {
 		return err
@@ -101,7 +107,7 @@ func (p *spiller) write(spill *file, id cluster.ShardID, runs index) (tracks []*
 func (p *spiller) copyRun(id cluster.ShardID, r run) (*track, error) {
 	t := &track{file: p.round.file, table: p.round.file, first: r.First}
 	add := func(rec record) *record {
-		p.round.add(&rec, payloadSum(rec.Payload))
+		p.round.add(&rec, uint32(rec.Summed().Sum))
 		return &rec
 	}
 	// The copy says all that its original did. It also has the values that lay in a draft.
