@@ -1,46 +1,61 @@
 package gateway
 
 import (
+	"errors"
 	"io"
+	"sync"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/s2"
 )
 
+// worthCompressing is the size below which compressing a reply costs more than the call.
+const worthCompressing = 64 << 10
+
 // deflater compresses a reply only if that is worth the time. Connect has chosen gzip by the reply's
 // size alone, so any other reply goes out in gzip's stored blocks, which cost a copy and a checksum.
 type deflater struct {
 	out io.Writer
-	// chosen is one of the others, from the reply's first write on. Connect writes a reply in one piece.
-	chosen, packing, storing *gzip.Writer
+	// chosen is taken from a pool at the reply's first write. Connect writes a reply in one piece.
+	chosen *gzip.Writer
+	from   *sync.Pool
 }
 
-func newDeflater() *deflater {
-	// The levels are valid.
-	packing, _ := gzip.NewWriterLevel(nil, gzip.DefaultCompression)
-	storing, _ := gzip.NewWriterLevel(nil, gzip.NoCompression)
-	return &deflater{packing: packing, storing: storing}
+// A writer is large, and each compressed request has deflaters of its own.
+var packing, storing = writersAt(gzip.DefaultCompression), writersAt(gzip.NoCompression)
+
+func writersAt(level int) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		w, _ := gzip.NewWriterLevel(nil, level) // the level is valid
+		return w
+	}}
 }
 
-func (z *deflater) Reset(out io.Writer) { z.out, z.chosen = out, nil }
+func (z *deflater) Reset(out io.Writer) { *z = deflater{out: out} }
 
 func (z *deflater) Write(p []byte) (int, error) {
 	if z.chosen == nil {
-		if z.chosen = z.storing; shrinks(p) {
-			z.chosen = z.packing
+		if z.from = storing; len(p) >= worthCompressing && shrinks(p) {
+			z.from = packing
 		}
+		z.chosen = z.from.Get().(*gzip.Writer)
 		z.chosen.Reset(z.out)
 	}
 	return z.chosen.Write(p)
 }
 
+// Close may be called again.
 func (z *deflater) Close() error {
-	if _, err := z.Write(nil); err != nil {
-		return err
+	if z.out == nil {
+		return nil
 	}
-	// A deflater in connect's pool must not keep the reply's buffer.
-	defer z.chosen.Reset(io.Discard)
-	return z.chosen.Close()
+	_, err := z.Write(nil)
+	err = errors.Join(err, z.chosen.Close())
+	// A writer in the pool must not keep the reply's buffer.
+	z.chosen.Reset(io.Discard)
+	z.from.Put(z.chosen)
+	z.Reset(nil)
+	return err
 }
 
 // shrinks reports whether repeats make up an eighth of samples from all over the reply.

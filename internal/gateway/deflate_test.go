@@ -36,7 +36,7 @@ func sampleReplies(size int) []sampleReply {
 }
 
 func TestOnlyRepliesThatShrinkAreCompressed(t *testing.T) {
-	z := newDeflater()
+	z := new(deflater)
 	for _, reply := range slices.Concat(sampleReplies(64<<10), sampleReplies(3<<20), []sampleReply{{name: "empty"}}) {
 		var out bytes.Buffer
 		z.Reset(&out)
@@ -56,7 +56,7 @@ func TestOnlyRepliesThatShrinkAreCompressed(t *testing.T) {
 
 func BenchmarkDeflate(b *testing.B) {
 	for _, reply := range slices.Concat(sampleReplies(64<<10), sampleReplies(4<<20)) {
-		for name, z := range map[string]connect.Compressor{"standard": gzip.NewWriter(nil), "deflater": newDeflater()} {
+		for name, z := range map[string]connect.Compressor{"standard": gzip.NewWriter(nil), "deflater": new(deflater)} {
 			b.Run(fmt.Sprint(reply.name, "/", len(reply.bytes), "/", name), func(b *testing.B) {
 				var out bytes.Buffer
 				b.SetBytes(int64(len(reply.bytes)))

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 )
@@ -13,17 +14,22 @@ import (
 // inflating serves a compressed request with a handler of its own, whose decompressor charges the request's claim.
 // The size of a message shows only as it is inflated, and connect does not tell a decompressor whose it is.
 func inflating(handler func(...connect.HandlerOption) http.Handler) http.Handler {
-	with := func(decompressor func() connect.Decompressor) http.Handler {
-		return handler(connect.WithCompression("gzip", decompressor, func() connect.Compressor { return newDeflater() }))
+	with := func(leastInGzip int, decompressor func() connect.Decompressor) http.Handler {
+		return handler(connect.WithCompression("gzip", decompressor, func() connect.Compressor { return new(deflater) }), connect.WithCompressMinBytes(leastInGzip))
 	}
-	plain := with(func() connect.Decompressor { return new(gzip.Reader) })
+	plain := with(worthCompressing, func() connect.Decompressor { return new(gzip.Reader) })
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		headers := []string{"Content-Encoding", "Grpc-Encoding", "Connect-Content-Encoding"}
 		if !slices.ContainsFunc(headers, func(name string) bool { return r.Header.Get(name) == "gzip" }) {
 			plain.ServeHTTP(w, r)
 			return
 		}
-		with(func() connect.Decompressor { return &inflater{claim: claimOf(r.Context())} }).ServeHTTP(w, r)
+		// Gzip has the only checksum that stock clients know, so a caller that uses it both ways gets every reply in it.
+		leastInGzip := worthCompressing
+		if r.Header.Get("Content-Encoding") != "gzip" || strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+			leastInGzip = 0
+		}
+		with(leastInGzip, func() connect.Decompressor { return &inflater{claim: claimOf(r.Context())} }).ServeHTTP(w, r)
 	})
 }
 

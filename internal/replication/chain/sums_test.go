@@ -3,6 +3,7 @@ package chain
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"testing"
 
 	"example.com/catena/internal/base/cluster"
@@ -77,5 +78,22 @@ func TestAnEntryUnderAnotherNumberFailsItsSum(t *testing.T) {
 	var m Message
 	if err := m.Decode(encoded); err != nil || m.First != 5 || m.Sums[0] == e.Sum {
 		t.Errorf("got %+v, %v", m, err)
+	}
+}
+
+// BenchmarkSums takes an entry through a chain of three.
+func BenchmarkSums(b *testing.B) {
+	for _, size := range []int{400, 16 << 10, 100_000} {
+		b.Run(strconv.Itoa(size), func(b *testing.B) {
+			c, payload := newTestChain(full, full, full), make([]byte, size)
+			for _, h := range c.hosts {
+				h.entries = nil
+			}
+			b.ReportAllocs()
+			for b.Loop() {
+				c.hosts[0].Propose(payload)
+				c.run()
+			}
+		})
 	}
 }
