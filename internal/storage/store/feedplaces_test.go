@@ -47,8 +47,8 @@ func TestAHandoverThatOneSideHasLostIsNotWaitedFor(t *testing.T) {
 	source := feedReplica(t)
 	lost := source.write(add("gold", 1)).Version + 10
 	source.commitRecords(assignTo(1, lost+100))
-	if _, next := source.readOnce(changes.Starting, lost); next.Stage != changes.Arriving || next.Version != lost {
-		t.Errorf("the oldest start is before the loss, at %+v", next)
+	if status, next := source.readOnce(changes.Starting, lost); status != changes.Rewound {
+		t.Errorf("the oldest start is %v, at %+v", status, next)
 	}
 }
 
