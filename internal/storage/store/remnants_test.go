@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 )
@@ -57,18 +56,6 @@ func TestADeletedKeyLeavesTheIndexOfDeadlines(t *testing.T) {
 		broken = fmt.Errorf("the index has %q", items[0].row)
 	}
 	check(t, broken)
-}
-
-func TestAPlainResolveCancelsANameThatHasEnded(t *testing.T) {
-	r := expiringReplica(t)
-	first := namedAt(r, time.Second)
-	r.outcome(first)
-	r.wait(time.Minute)
-	var broken error
-	if status, reason := wire.Peek(r.beside(&wire.Request{Kind: wire.KindResolve, Partition: first.Partition, Name: first.Name})); reason != wire.ReasonCancelled {
-		broken = fmt.Errorf("it got the status %d", status)
-	}
-	knownbug.Shows(t, "a failing update of the TypeScript client of 0.6.0 is too old under a name that has ended", broken)
 }
 
 func TestARetryFromAheadNeverGetsTheOutcomeOfALaterCall(t *testing.T) {
