@@ -10,4 +10,4 @@
 
 The present client says when its update began, so upgrade it before `catena upgrade`.
 
-**Test.** `TestAPlainResolveCancelsANameThatHasEnded`, which is marked.
+**End.** The client of 0.6.0 is no longer supported, and the marked test went with it.
