@@ -8,10 +8,12 @@ import (
 
 	"example.com/catena/internal/base/certs"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestABackupFillsASecureClusterFromUp(t *testing.T) {
+	testcluster.Parallel(t)
 	_, old := smallCluster(t, 3)
 	old.prints("7\n", "add", "realm", "gold", "7", "--id", "first")
 	backup := filepath.Join(t.TempDir(), "backup")

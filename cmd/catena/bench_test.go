@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/bench"
 )
 
@@ -34,6 +35,7 @@ func (s shell) benchOfEnoughCalls(line string) (out string) {
 }
 
 func TestBench(t *testing.T) {
+	testcluster.Parallel(t)
 	c, _ := smallCluster(t, 3)
 	for line, kinds := range map[string]string{
 		"trade --realm-skew 1 --hot-spot 0.3 --hot-spot-every 50ms --refusals 0.3 --retries 0.3 --named-ids": "trade retry",

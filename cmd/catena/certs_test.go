@@ -14,6 +14,7 @@ import (
 
 	"example.com/catena/internal/base/certs"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/check/testcluster"
 )
 
 func (s shell) contents(path string) string {
@@ -24,6 +25,7 @@ func (s shell) contents(path string) string {
 }
 
 func TestCertsNeverOverwritesAKey(t *testing.T) {
+	testcluster.Parallel(t)
 	s, dir := newShell(t, ""), filepath.Join(t.TempDir(), "certs")
 	in := func(args ...string) []string { return append([]string{"certs"}, append(args, "--dir", dir)...) }
 	s.fails(failure, "catena certs ca", in("issue", "shop", "--role", "writer")...)
@@ -58,6 +60,7 @@ func TestCertsNeverOverwritesAKey(t *testing.T) {
 }
 
 func TestCertsSignsWithAnExistingIntermediateCA(t *testing.T) {
+	testcluster.Parallel(t)
 	s, dir := newShell(t, ""), t.TempDir()
 	var parent *x509.Certificate
 	var parentKey *ecdsa.PrivateKey

@@ -60,6 +60,7 @@ func (l *load) auditWithoutErrors() {
 }
 
 func TestANodeGetsItsShareAndAnotherRetiresWithoutCostingACopy(t *testing.T) {
+	testcluster.Parallel(t)
 	c := testcluster.New(t, testcluster.Options{
 		Settings: launch.Settings{Nodes: 3, Shards: 8}, TLS: true, MemberFlags: testcluster.PatientService,
 		// A node that shares one of three racks gets only a share of that rack's copies.
@@ -102,8 +103,10 @@ func TestANodeGetsItsShareAndAnotherRetiresWithoutCostingACopy(t *testing.T) {
 }
 
 func TestARollingRestartCausesNoClientError(t *testing.T) {
+	t.Parallel()
 	for name, nodes := range map[string]int{"with a spare node": 4, "with no spare node": 3} {
 		t.Run(name, func(t *testing.T) {
+			testcluster.Parallel(t)
 			c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: nodes, Shards: 8}, TLS: true})
 			s := asAdmin(t, c)
 			load := startLoadWithin(s, patience)
@@ -119,6 +122,7 @@ func TestARollingRestartCausesNoClientError(t *testing.T) {
 }
 
 func TestAStoppingNodeFinishesItsJSONCalls(t *testing.T) {
+	testcluster.Parallel(t)
 	c, s := smallCluster(t, 4)
 	node := c.Nodes()[0]
 	conn, err := net.Dial("tcp", node.Address)
@@ -155,6 +159,7 @@ func TestAStoppingNodeFinishesItsJSONCalls(t *testing.T) {
 
 // A later release's files are refused, and the process says which format it met.
 func TestUnknownDiskFormatsAreRefusedByName(t *testing.T) {
+	testcluster.Parallel(t)
 	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 1}})
 	s := newShell(t, c.Address())
 	s.ok("add", "realm", "gold", "5")

@@ -10,6 +10,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -20,6 +21,7 @@ const (
 )
 
 func TestDataCommands(t *testing.T) {
+	testcluster.Parallel(t)
 	c, _ := smallCluster(t, 3)
 	for name, test := range map[string]func(shell){
 		"values": testValues, "counters": testCounters, "IDs": testIDs, "scans": testScans, "transactions": testTransactions,
@@ -147,6 +149,7 @@ func testTransactions(s shell) {
 }
 
 func TestAnUnknownOutcomeCanBeResolved(t *testing.T) {
+	testcluster.Parallel(t)
 	c, s := smallCluster(t, 3)
 	chain, err := c.Chain(s.ctx, cluster.ShardOf("realm", c.Settings().Shards))
 	s.must(err)
@@ -170,6 +173,7 @@ func TestAnUnknownOutcomeCanBeResolved(t *testing.T) {
 }
 
 func TestWithoutACluster(t *testing.T) {
+	testcluster.Parallel(t)
 	s := newShell(t, launch.Loopback(freePorts(t, 1)))
 	s.fails(retryable, s.cluster, "put", "p", "k", "v", "--timeout", "300ms")
 	s.fails(retryable, s.cluster, "get", "p", "k", "--timeout", "300ms")

@@ -63,7 +63,7 @@ func (s shell) postJSON(url, body string) string {
 }
 
 func TestAFullClusterSaysSoAndTakesANewNode(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	c := testcluster.New(t, testcluster.Options{
 		Binary: testcluster.Binary(t, "faults"), Settings: launch.Settings{Nodes: 3, Shards: 8}, Prepare: giveDisk(t, 0),
 	})
@@ -111,6 +111,7 @@ func TestAFullClusterSaysSoAndTakesANewNode(t *testing.T) {
 }
 
 func TestANewNodeWithoutSpaceWaitsAndCanBeStopped(t *testing.T) {
+	testcluster.Parallel(t)
 	s, address := newShell(t, ""), launch.Loopback(freePorts(t, 1))
 	node := launch.Command{Dir: filepath.Join(t.TempDir(), "node"), Address: address}
 	giveDisk(t, smallDisk)(&node)

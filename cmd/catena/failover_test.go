@@ -117,8 +117,10 @@ func (s shell) awaitRejoined(c *testcluster.Cluster, p *testcluster.Process) {
 }
 
 func TestKillsUnderLoadLoseAndDoubleNothing(t *testing.T) {
+	t.Parallel()
 	for name, nodes := range map[string]int{"with spare nodes": 5, "with no spare node": 3} {
 		t.Run(name, func(t *testing.T) {
+			testcluster.Parallel(t)
 			c, s := smallCluster(t, nodes)
 			load := startLoad(s)
 			for place, role := range []string{"head", "middle", "tail"} {
@@ -144,6 +146,7 @@ func TestKillsUnderLoadLoseAndDoubleNothing(t *testing.T) {
 }
 
 func TestTradesLeftUnknownAreSettledAfterARestart(t *testing.T) {
+	testcluster.Parallel(t)
 	c, s := smallCluster(t, 3)
 	load := startLoad(s)
 	// Frozen nodes keep their connections open, so the calls on them stay in doubt.

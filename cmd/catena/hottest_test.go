@@ -9,6 +9,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/check/testcluster"
 )
 
 type listedPartition struct {
@@ -19,6 +20,7 @@ type listedPartition struct {
 }
 
 func TestPartitionsAreListedBySizeAndByCalls(t *testing.T) {
+	testcluster.Parallel(t)
 	c := tlsCluster(t)
 	s := asAdmin(t, c)
 	const odd = "game-b/<b>\n"

@@ -6,10 +6,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/catena/internal/check/testcluster"
 )
 
 func TestNamedIDsEndAndMoveWithTheirRealm(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	_, s := smallCluster(t, 3)
 	pay := func(want, partition, id string, more ...string) {
 		t.Helper()

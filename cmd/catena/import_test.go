@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"example.com/catena"
+	"example.com/catena/internal/check/testcluster"
 )
 
 func TestImportReplacesAValueOnlyIfTold(t *testing.T) {
+	testcluster.Parallel(t)
 	_, s := smallCluster(t, 3)
 	const lines = `{"partition":"p","key":"alice/sword","value":"steel"}
 {"partition":"p","key":"gold","counter":"5"}
@@ -36,6 +38,7 @@ func TestImportReplacesAValueOnlyIfTold(t *testing.T) {
 }
 
 func TestAnExpiredLineReplacesNoValue(t *testing.T) {
+	testcluster.Parallel(t)
 	_, s := smallCluster(t, 3)
 	const lines = `{"partition":"p","key":"bought","value":"steel","expires_at_ms":"1500000000000"}
 {"partition":"p","key":"gold","counter":"5","expires_at_ms":"1500000000000"}
@@ -52,6 +55,7 @@ func TestAnExpiredLineReplacesNoValue(t *testing.T) {
 }
 
 func TestImportComparesWithValuesThatFillSeveralReplies(t *testing.T) {
+	testcluster.Parallel(t)
 	_, s := smallCluster(t, 3)
 	var lines strings.Builder
 	for i := range 3 {

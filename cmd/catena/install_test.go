@@ -48,6 +48,7 @@ func (s shell) checkLinks(dir string) {
 }
 
 func TestInstalledProgramsRunOutsideTheCheckout(t *testing.T) {
+	testcluster.Parallel(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has static programs")
 	}
@@ -116,6 +117,7 @@ func main() {
 `
 
 func TestAnotherModuleImportsOnlyTheClient(t *testing.T) {
+	testcluster.Parallel(t)
 	s, dir := newShell(t, ""), t.TempDir()
 	checkout, err := filepath.Abs("../..")
 	s.must(err)
@@ -140,6 +142,7 @@ func TestAnotherModuleImportsOnlyTheClient(t *testing.T) {
 }
 
 func TestCompletion(t *testing.T) {
+	testcluster.Parallel(t)
 	s := newShell(t, "")
 	s.prints("complete -o default -C catena catena\n", "completion", "bash")
 	for line, want := range map[string]string{

@@ -6,10 +6,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"example.com/catena/internal/check/testcluster"
 )
 
 func TestASignalEndsACommandThatWaitsForItsPipe(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	_, s := smallCluster(t, 3)
 	// This is more than a pipe holds.
 	var lines strings.Builder

@@ -4,10 +4,12 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/bench"
 )
 
 func TestBenchKestrel(t *testing.T) {
+	testcluster.Parallel(t)
 	c, _ := smallCluster(t, 3)
 	s := newShell(t, c.Address())
 	small := func(flags string) []string {
@@ -53,6 +55,7 @@ func TestBenchKestrel(t *testing.T) {
 }
 
 func TestALoadThatWasCutShortIsFinished(t *testing.T) {
+	testcluster.Parallel(t)
 	_, s := smallCluster(t, 3)
 	command := smallBench("kestrel --realms 3 --players 40 --dataset k --rate 100")
 	s.ok(command...)

@@ -47,6 +47,7 @@ func (s shell) failOver(c *testcluster.Cluster, want int) {
 }
 
 func TestMembersOnFullDisksFailOverAndStart(t *testing.T) {
+	testcluster.Parallel(t)
 	c, s := clusterOnSmallDisks(t)
 	fill := func() {
 		for _, m := range c.Members() {
@@ -64,6 +65,7 @@ func TestMembersOnFullDisksFailOverAndStart(t *testing.T) {
 }
 
 func TestALeaderWithoutAReserveSaysSoAndCarriesOnWhenThereIsSpace(t *testing.T) {
+	testcluster.Parallel(t)
 	c, s := clusterOnSmallDisks(t)
 	members := s.status().Membership
 	at := slices.IndexFunc(members, func(m admin.ServiceMember) bool { return m.Leader })
@@ -97,6 +99,7 @@ func TestALeaderWithoutAReserveSaysSoAndCarriesOnWhenThereIsSpace(t *testing.T) 
 }
 
 func TestANewMemberWithoutSpaceWaitsAndCanBeStopped(t *testing.T) {
+	testcluster.Parallel(t)
 	s, address := newShell(t, ""), launch.Loopback(freePorts(t, 1))
 	member := launch.Command{Dir: filepath.Join(t.TempDir(), "member"), Address: address}
 	giveDisk(t, smallDisk)(&member)

@@ -97,9 +97,10 @@ func (h *handmade) offerWithout(dark []*testcluster.Process) []string {
 }
 
 func TestTheServiceGoesOnWithoutDarkMembersAndTakesThemBack(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ members, dark int }{{3, 1}, {5, 1}, {5, 2}} {
 		t.Run(fmt.Sprintf("%d of %d", test.dark, test.members), func(t *testing.T) {
-			t.Parallel()
+			testcluster.Parallel(t)
 			h := startHandmade(t, test.members)
 			h.ok("add", "realm", "gold", "5")
 			dark := h.members[test.members-test.dark:]
@@ -122,7 +123,7 @@ func TestTheServiceGoesOnWithoutDarkMembersAndTakesThemBack(t *testing.T) {
 }
 
 func TestReplacingOneOfTwoDarkMembersSaysWhatComesFirst(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	h := startHandmade(t, 5)
 	h.ok("add", "realm", "gold", "5")
 	dark, first := h.members[3:], freePorts(t, 2)
@@ -145,6 +146,7 @@ func TestReplacingOneOfTwoDarkMembersSaysWhatComesFirst(t *testing.T) {
 
 // Only the harmed member and a late one know of the shard's newest epochs.
 func TestHarmToAMembersFolderGivesNoOlderAnswer(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(content, older []byte) []byte{
 		"bit flipped in the snapshot": func(content, _ []byte) []byte { content[40] ^= 4; return content },
 		"bit flipped in the entries":  func(content, older []byte) []byte { content[len(older)+9] ^= 4; return content },
@@ -153,7 +155,7 @@ func TestHarmToAMembersFolderGivesNoOlderAnswer(t *testing.T) {
 		"removed":                     nil,
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			testcluster.Parallel(t)
 			h := startHandmade(t, 3)
 			harmed, late, log := h.members[0], h.members[1], filepath.Join(h.members[0].Dir, "raft.log")
 			h.ok("put", "realm", "key", "old")

@@ -5,9 +5,12 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"example.com/catena/internal/check/testcluster"
 )
 
 func TestANullFloorSpendsNothing(t *testing.T) {
+	testcluster.Parallel(t)
 	c, s := smallCluster(t, 3)
 	s.ok("add", "p", "gold", "10")
 	const spend = `{"partition":"p","id":"order","ops":[{"key":"gold","add":-50,"floor":null}]}`

@@ -16,6 +16,7 @@ import (
 
 // Each round writes every kind of entry but a restore's to every shard, and compares the replicas.
 func TestTwoProgramsShareChainsAndSnapshots(t *testing.T) {
+	testcluster.Parallel(t)
 	c, s := olderCluster(t, allOlder)
 	partitions, newer := testcluster.PartitionsByShard("realm", c.Settings().Shards), testcluster.Binary(t)
 	rounds, ledOther := 0, map[string]bool{}

@@ -77,6 +77,7 @@ func (s shell) awaitLogged(p *testcluster.Process, text string) {
 }
 
 func TestTwoProgramsOlderOnesHoldAnUpgradeUpAndAreRefusedAfterIt(t *testing.T) {
+	testcluster.Parallel(t)
 	c, s := olderCluster(t, allOlder)
 	s.okWithOlder("add", "realm", "gold", "5", "--id", "first")
 	s.fails(refused, "the new program", "upgrade")
@@ -118,8 +119,10 @@ func TestTwoProgramsOlderOnesHoldAnUpgradeUpAndAreRefusedAfterIt(t *testing.T) {
 }
 
 func TestTwoProgramsFoundAClusterAtTheLowerLevel(t *testing.T) {
+	t.Parallel()
 	for _, one := range []string{"membership1", "membership3", "node2"} {
 		t.Run(one, func(t *testing.T) {
+			testcluster.Parallel(t)
 			c, s := olderCluster(t, func(name string) bool { return name == one })
 			s.ok("add", "realm", "gold", "5")
 			s.fails(refused, one, "upgrade")
@@ -131,6 +134,7 @@ func TestTwoProgramsFoundAClusterAtTheLowerLevel(t *testing.T) {
 }
 
 func TestTwoProgramsUpgradedNodesFollowNoOlderService(t *testing.T) {
+	testcluster.Parallel(t)
 	c, s := olderCluster(t, func(string) bool { return false })
 	s.ok("add", "realm", "gold", "5")
 	for _, m := range c.Members() {
@@ -147,10 +151,12 @@ func TestTwoProgramsUpgradedNodesFollowNoOlderService(t *testing.T) {
 }
 
 func TestTwoProgramsRestoreEachOthersBackups(t *testing.T) {
+	t.Parallel()
 	run := map[bool]func(shell, ...string) string{true: shell.okWithOlder, false: shell.ok}
 	for _, fromOlder := range []bool{true, false} {
 		for _, byOlder := range []bool{true, false} {
 			t.Run(fmt.Sprintf("from older %v, by older %v", fromOlder, byOlder), func(t *testing.T) {
+				testcluster.Parallel(t)
 				c, source := olderCluster(t, allOlder)
 				if !fromOlder {
 					// It stays at the older level, since no cluster takes a backup of a higher one.

@@ -17,6 +17,7 @@ import (
 )
 
 func TestANodeIsDrainedAndRemovedUnderLoad(t *testing.T) {
+	testcluster.Parallel(t)
 	// A drained node would rightly stand in for one that has had no core.
 	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 4, Shards: 4}, MemberFlags: testcluster.PatientService})
 	s := newShell(t, c.Address())
@@ -56,8 +57,10 @@ func TestANodeIsDrainedAndRemovedUnderLoad(t *testing.T) {
 
 // With one member dead and only one back with its disk, a shard waits for an operator.
 func TestAnOperatorEndsTheWaitForALostNode(t *testing.T) {
+	t.Parallel()
 	for _, command := range [][]string{{"destroyed", "node3"}, {"accept-loss", "0"}} {
 		t.Run(command[0], func(t *testing.T) {
+			testcluster.Parallel(t)
 			c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 1}})
 			s, nodes := newShell(t, c.Address()), c.Nodes()
 			s.ok("add", "realm", "gold", "5")
@@ -86,6 +89,7 @@ func TestAnOperatorEndsTheWaitForALostNode(t *testing.T) {
 }
 
 func TestALostMemberIsReplaced(t *testing.T) {
+	testcluster.Parallel(t)
 	c, s := smallCluster(t, 3)
 	members, address := c.Members(), launch.Loopback(freePorts(t, 1))
 	members[2].Kill()

@@ -44,6 +44,7 @@ func (s shell) awaitLogs(c *testcluster.Cluster, patterns ...string) {
 }
 
 func TestTwoGamesShareACluster(t *testing.T) {
+	testcluster.Parallel(t)
 	c := tlsCluster(t)
 	s := asAdmin(t, c)
 	s.ok("add", "game-b/1", "gold", "5")
@@ -179,6 +180,7 @@ func testAudit(s shell, c *testcluster.Cluster) {
 }
 
 func TestNoMistakeMakesACertificateForAllPartitions(t *testing.T) {
+	testcluster.Parallel(t)
 	s, dir := newShell(t, ""), t.TempDir()
 	issue := func(role string, more ...string) []string {
 		return append([]string{"certs", "issue", "game-a", "--dir", dir, "--role", role}, more...)

@@ -3,9 +3,12 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"example.com/catena/internal/check/testcluster"
 )
 
 func TestReverseScansCountsAndPeeks(t *testing.T) {
+	testcluster.Parallel(t)
 	_, s := smallCluster(t, 3)
 	s.fails(unknown, "no outcome so far", "resolve", "p", "order", "--peek")
 	s.with(`{"partition":"p","id":"order","ops":[{"key":"a","add":1},{"key":"b","put":"two"},{"key":"c","add":3},{"key":"b","get":true}]}`).ok("txn")

@@ -69,7 +69,7 @@ func (s shell) offer(c watched, args string) []string {
 }
 
 func TestAShardWaitsForALateNodeWithTheNewestWrite(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	c, s := restartWithOldCopies(t)
 	time.Sleep(40 * time.Second)
 	s.fails(retryable, "nothing happened", "get", "realm", "key", "--timeout", "300ms")
@@ -80,7 +80,7 @@ func TestAShardWaitsForALateNodeWithTheNewestWrite(t *testing.T) {
 }
 
 func TestALateNodeKeepsTheWriteThatARecoveryLeftOut(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	c, s := restartWithOldCopies(t)
 	command := s.offer(c, "recover --without node3")
 	s.fails(failure, "no node or rack", "recover", "--without", "node9")
@@ -116,7 +116,7 @@ func TestALateNodeKeepsTheWriteThatARecoveryLeftOut(t *testing.T) {
 }
 
 func TestAKeptCopyOutlastsARebuildOfTheMembershipService(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	c, shell := restartWithOldCopies(t)
 	s := &site{shell: shell, Cluster: c}
 	s.ok(s.offer(c, "recover --without node3")...)
@@ -146,7 +146,7 @@ func (s shell) fetch(url string) string {
 }
 
 func TestADarkRackIsLeftBehindAndRejoinsWithItsFolders(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 6, Racks: 3, Shards: 8}, MemberFlags: testcluster.PatientService})
 	s, partitions := newShell(t, c.Address()), testcluster.PartitionsByShard("realm-", 8)
 	for _, partition := range partitions {

@@ -9,10 +9,12 @@ import (
 	"testing"
 
 	"example.com/catena/internal/admin"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestServersReadTheirSettingsAsTheyWereMeant(t *testing.T) {
+	testcluster.Parallel(t)
 	port, dir := freePorts(t, 6), t.TempDir()
 	s := newShell(t, launch.Loopback(port)+"; "+launch.Loopback(port+1))
 	member := launch.Loopback(port + 3)

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestServersWorkWhateverTheReaderOfTheirLogDoes(t *testing.T) {
+	testcluster.Parallel(t)
 	for name, harm := range map[string]func(reader, writer *os.File) error{
 		"it has gone": func(reader, _ *os.File) error { return reader.Close() },
 		"it is stuck": func(_, writer *os.File) error {

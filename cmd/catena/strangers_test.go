@@ -23,6 +23,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/testport"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -46,6 +47,7 @@ func slowSeed(t *testing.T, node, rival string) string {
 }
 
 func TestNothingGoesToAnotherCluster(t *testing.T) {
+	testcluster.Parallel(t)
 	ours, right := smallCluster(t, 3)
 	theirs, wrong := smallCluster(t, 3)
 	id, stranger := string(right.status().Cluster), theirs.Nodes()[0].Address
@@ -99,6 +101,7 @@ func TestNothingGoesToAnotherCluster(t *testing.T) {
 }
 
 func TestSilentAndDeadSeedsAreNotWaitedFor(t *testing.T) {
+	testcluster.Parallel(t)
 	c, _ := smallCluster(t, 3)
 	var mu sync.Mutex
 	var asked []string
@@ -124,6 +127,7 @@ func TestSilentAndDeadSeedsAreNotWaitedFor(t *testing.T) {
 }
 
 func TestOneLiveServerVouchesForTheDead(t *testing.T) {
+	testcluster.Parallel(t)
 	c, _ := smallCluster(t, 3)
 	var dead []string
 	for _, p := range c.Nodes()[1:] {
@@ -160,6 +164,7 @@ func TestOneLiveServerVouchesForTheDead(t *testing.T) {
 }
 
 func TestAClientThatOutlivesARestoreIsToldWhy(t *testing.T) {
+	testcluster.Parallel(t)
 	c, s := smallCluster(t, 3)
 	client, err := catena.NewClient(s.cluster, &catena.Options{Timeout: time.Second})
 	s.must(err)

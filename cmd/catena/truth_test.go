@@ -11,9 +11,11 @@ import (
 	"testing"
 
 	"example.com/catena"
+	"example.com/catena/internal/check/testcluster"
 )
 
 func TestCommandsSayWhatHappened(t *testing.T) {
+	testcluster.Parallel(t)
 	_, s := smallCluster(t, 3)
 	for name, test := range map[string]func(shell){
 		"completion variables": testInheritedCompletionVariables, "lost output": testLostOutput, "URLs": testURLsAreNoPaths,

@@ -3,9 +3,12 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"example.com/catena/internal/check/testcluster"
 )
 
 func TestOrdinaryMistakesChangeNothing(t *testing.T) {
+	testcluster.Parallel(t)
 	_, s := smallCluster(t, 3)
 	s.ok("add", "p", "gold", "10")
 	s.fails(invalid, "prefix is empty", "delete", "p", "", "--prefix", "--id", "order")
@@ -24,6 +27,7 @@ func TestOrdinaryMistakesChangeNothing(t *testing.T) {
 }
 
 func TestAnEmptyClusterIDIsRefused(t *testing.T) {
+	testcluster.Parallel(t)
 	_, s := smallCluster(t, 3)
 	for _, pin := range []string{"", " \r\n"} {
 		for _, args := range [][]string{{"put", "p", "k", "v"}, {"status"}, {"export"}} {

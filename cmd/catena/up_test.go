@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestUpBringsTheSameDataBack(t *testing.T) {
+	testcluster.Parallel(t)
 	port := freePorts(t, 8)
 	s, dir := newShell(t, launch.Loopback(port)), filepath.Join(t.TempDir(), "Bob's $data")
 	up := s.start(s.command("up", "--dir", dir, "--port", strconv.Itoa(port), "--racks", "3", "--memory", "1GiB"))
@@ -87,6 +89,7 @@ func checkDefaultCluster(s shell, port int, dir string) {
 }
 
 func TestOneNodeIsEnoughAndNoChildOutlivesUp(t *testing.T) {
+	testcluster.Parallel(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux ends a child with its parent")
 	}
@@ -106,6 +109,7 @@ func TestOneNodeIsEnoughAndNoChildOutlivesUp(t *testing.T) {
 }
 
 func TestUpEndsWhenNoNodeOfAnOldClusterStarts(t *testing.T) {
+	testcluster.Parallel(t)
 	port := freePorts(t, 6)
 	s := newShell(t, launch.Loopback(port))
 	args := []string{"up", "--dir", t.TempDir(), "--port", strconv.Itoa(port), "--nodes", "3", "--shards", "2", "--memory", "768MiB"}
@@ -123,6 +127,7 @@ func TestUpEndsWhenNoNodeOfAnOldClusterStarts(t *testing.T) {
 }
 
 func TestUpSaysWhyAChildCouldNotStart(t *testing.T) {
+	testcluster.Parallel(t)
 	port := freePorts(t, 6)
 	s := newShell(t, launch.Loopback(port))
 	cmd := s.command("up", "--dir", t.TempDir(), "--port", strconv.Itoa(port), "--nodes", "3")
@@ -134,6 +139,7 @@ func TestUpSaysWhyAChildCouldNotStart(t *testing.T) {
 }
 
 func TestUpIsReadyAfterANodeWasRemoved(t *testing.T) {
+	testcluster.Parallel(t)
 	port := freePorts(t, 5)
 	s := newShell(t, launch.Loopback(port))
 	args := []string{"up", "--dir", t.TempDir(), "--port", strconv.Itoa(port), "--nodes", "2", "--replicas", "1", "--shards", "2", "--memory", "512MiB"}

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -81,6 +82,7 @@ func exportedKeys(s shell, dir string) []string {
 func sortedLines(text string) []string { return slices.Sorted(strings.Lines(text)) }
 
 func TestAKilledClusterOfEachReleaseOpensWhole(t *testing.T) {
+	testcluster.Parallel(t)
 	for _, release := range releases {
 		t.Run(release, func(t *testing.T) { openKilledCluster(t, release) })
 	}
@@ -140,12 +142,14 @@ func openKilledCluster(t *testing.T, release string) {
 }
 
 func TestABackupOfEachReleaseRestores(t *testing.T) {
+	testcluster.Parallel(t)
 	for _, release := range releases {
 		t.Run(release, func(t *testing.T) { restoreOld(t, release, "backup") })
 	}
 }
 
 func TestAnArchiveOfEachReleaseRestores(t *testing.T) {
+	testcluster.Parallel(t)
 	for _, release := range releasesWithFeed {
 		t.Run(release, func(t *testing.T) { restoreOld(t, release, "archive") })
 	}

@@ -23,8 +23,10 @@ import (
 )
 
 func TestVerifyHasAReplicaThatDiffersRebuilt(t *testing.T) {
+	t.Parallel()
 	for name, place := range map[string]int{"head": 0, "tail": 2} {
 		t.Run(name, func(t *testing.T) {
+			testcluster.Parallel(t)
 			c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 1}})
 			s := newShell(t, c.Address())
 			s.ok("add", "realm", "gold", "5")

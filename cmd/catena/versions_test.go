@@ -16,6 +16,7 @@ import (
 
 // Each round puts the same old folders back, so the second also loses the jump of the first.
 func TestNoGuardFromALostHistoryHolds(t *testing.T) {
+	t.Parallel()
 	acceptLoss := func(s *site) {
 		s.awaitStatus("the shard waits for an operator", func(status *admin.Status) bool {
 			return status.Current && slices.ContainsFunc(status.Shards, func(shard admin.Shard) bool { return strings.Contains(shard.Problem, "accept the loss") })
@@ -43,7 +44,7 @@ func TestNoGuardFromALostHistoryHolds(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			testcluster.Parallel(t)
 			c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 1}})
 			s := &site{shell: newShell(t, c.Address()), Cluster: c}
 			client, err := catena.NewClient(c.Address(), nil)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.com/catena/internal/backup"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -21,7 +22,7 @@ func (p *process) endsWith(note string) {
 }
 
 func TestAnArchiveThatIsTakenAwayEndsItsCommand(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	_, dir, archiver := archived(t, 2)
 	check(t, os.Rename(dir, dir+"-away"))
 	archiver.Signal(syscall.SIGINT)
@@ -29,7 +30,7 @@ func TestAnArchiveThatIsTakenAwayEndsItsCommand(t *testing.T) {
 }
 
 func TestAnArchiveThatLosesItsFullBackupTakesAnother(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 2)
 	check(t, os.RemoveAll(filepath.Join(dir, "full")))
 	eventually(t, "there is a new full backup", func() bool {
@@ -45,7 +46,7 @@ func TestAnArchiveThatLosesItsFullBackupTakesAnother(t *testing.T) {
 }
 
 func TestAnArchiveThatCannotBeRestoredSaysSoAndHeals(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 1)
 	removeLast := func(pattern string) {
 		files := must(filepath.Glob(filepath.Join(dir, pattern)))
@@ -77,7 +78,7 @@ func TestAnArchiveThatCannotBeRestoredSaysSoAndHeals(t *testing.T) {
 }
 
 func TestDamageThatKeepsAFilesSizeShowsInAMetricAndHeals(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 1)
 	for _, pattern := range []string{"changes/*/*.zst", "full/*/*.zst"} {
 		_, at := old.tick()
@@ -95,7 +96,7 @@ func TestDamageThatKeepsAFilesSizeShowsInAMetricAndHeals(t *testing.T) {
 }
 
 func TestAStandbyDoesNotFollowAnotherArchiveInTheSamePlace(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 2)
 	archiver.stop()
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1, AwaitRestore: true})
@@ -114,7 +115,7 @@ func TestAStandbyDoesNotFollowAnotherArchiveInTheSamePlace(t *testing.T) {
 }
 
 func TestADamagedManifestSpoilsOnlyItsOwnFullBackup(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 2)
 	archiver.stop()
 	archiver = old.archiveTo(dir, "--full-every", "1s")
@@ -130,7 +131,7 @@ func TestADamagedManifestSpoilsOnlyItsOwnFullBackup(t *testing.T) {
 }
 
 func TestADamagedEntrySpoilsNoEarlierTimeAndTheArchiveGoesOn(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 2)
 	ticks, at := old.tick()
 	old.awaitMetric("archive", at)
@@ -150,7 +151,7 @@ func TestADamagedEntrySpoilsNoEarlierTimeAndTheArchiveGoesOn(t *testing.T) {
 }
 
 func TestAStandbyCanBeOpenedWithoutChangesThatAreLost(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 2)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1, AwaitRestore: true})
 	s.refuses("is not a standby", "promote", "--without-archive")

@@ -20,7 +20,7 @@ func openArchive(t *testing.T, dir string) *backup.Archive {
 }
 
 func TestAnArchiveLeavesTheLastReleasesFormatAtLevel2(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	alone, dir := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}, filepath.Join(t.TempDir(), "archive")
 	old := startWith(t, testcluster.Options{Settings: alone, Prepare: atLevel(release.Level1)})
 	old.run("feed", "--keep", "1h")
@@ -40,7 +40,7 @@ func TestAnArchiveLeavesTheLastReleasesFormatAtLevel2(t *testing.T) {
 }
 
 func TestTheLastReleasesArchiverGetsNothingOfLevel2(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s := startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}, Prepare: atLevel(release.Level1)})
 	dir := filepath.Join(t.TempDir(), "archive")
 	s.run("feed", "--keep", "1h")
@@ -57,7 +57,7 @@ func TestTheLastReleasesArchiverGetsNothingOfLevel2(t *testing.T) {
 }
 
 func TestLevel1TakesNothingThatHasLeftLevel2(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	atLevel1 := func(empty bool) *site {
 		return startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: 2, AwaitRestore: empty}, Prepare: atLevel(release.Level1)})
 	}

@@ -8,11 +8,12 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestAnArchiveMixesNoHistoriesAfterAForcedRecovery(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 1)
 	old.tick()
 	node, earlier := old.Nodes()[0], filepath.Join(t.TempDir(), "earlier")
@@ -44,7 +45,7 @@ func TestAnArchiveMixesNoHistoriesAfterAForcedRecovery(t *testing.T) {
 }
 
 func TestAnArchiveGoesOnAfterAShardWasEmptied(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true}), filepath.Join(t.TempDir(), "archive")
 	old.run("thaw", "--without-restore")
 	old.run("feed", "--keep", "1h")

@@ -6,11 +6,12 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestAnArchiveFollowsRangesThatMove(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir := start(t, launch.Settings{Nodes: 3, Shards: 2}), filepath.Join(t.TempDir(), "archive")
 	old.run("feed", "--keep", "1h")
 	stop := market(t, old)

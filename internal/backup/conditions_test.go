@@ -5,12 +5,13 @@ import (
 	"sync"
 	"testing"
 
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/check/teststore"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestAStoreWithoutConditionalWritesIsRefused(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	store, s := teststore.Start(t), start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	s.run("feed", "--keep", "1h")
 	s.spawn("backup", "s3://backups/sound", "--s3-endpoint", store.Endpoint).succeeds("backed up")

@@ -17,7 +17,7 @@ import (
 )
 
 func TestAnExportShowsNoOverdueKey(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s := startWith(t, testcluster.Options{
 		Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}, Binary: testcluster.Binary(t, "faults"),
 		// The sweep waits for a sync with each page, and so takes seconds.
@@ -45,7 +45,7 @@ func TestAnExportShowsNoOverdueKey(t *testing.T) {
 }
 
 func TestCopiesKeepDeadlines(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	from, to := start(t, launch.Settings{Nodes: 3, Shards: 3}), start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2})
 	run := func(s *site, in string, args ...string) string {
 		t.Helper()

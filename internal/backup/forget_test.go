@@ -15,7 +15,7 @@ import (
 )
 
 func TestALateAttemptFindsItsIDForgottenEvenInAnotherShard(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, began := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}), time.Now()
 	realms := testcluster.PartitionsByShard("realm-", 2)
 	pay := func(realm string) *catena.Txn {
@@ -45,7 +45,7 @@ func TestALateAttemptFindsItsIDForgottenEvenInAnotherShard(t *testing.T) {
 }
 
 func TestAnUndatedRetryFindsItsIDForgottenEvenAfterARestore(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, dir, _ := archived(t, 1)
 	post := func(s *site, id string) string {
 		body := `{"partition":"realm","id":"` + id + `","ops":[{"key":"gold","add":1}]}`
@@ -80,7 +80,7 @@ func TestAnUndatedRetryFindsItsIDForgottenEvenAfterARestore(t *testing.T) {
 }
 
 func TestTheEarliestCallAndTheMarksGoWhereverAPartitionGoes(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	small := launch.Settings{Nodes: 1, Replicas: 1, Shards: 2}
 	s, restored, imported, file := start(t, small), start(t, small), start(t, small), filepath.Join(t.TempDir(), "export")
 	pay := func(realm, id string, began time.Time) *catena.Txn {

@@ -9,10 +9,12 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestAFreezeOutlastsTheLossOfItsEntry(t *testing.T) {
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	s.run("wait")
 	node, empty, thawed := s.Nodes()[0], t.TempDir(), filepath.Join(t.TempDir(), "thawed")

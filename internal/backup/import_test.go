@@ -14,6 +14,7 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/backup/jsonl"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -29,6 +30,7 @@ func (r rereads) Seek(offset int64, whence int) (int64, error) {
 }
 
 func TestImportKeepsWhatAWriterPutsAfterTheComparison(t *testing.T) {
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 3, Shards: 1})
 	for partition, written := range map[string]int64{"same": 5, "other": 70} {
 		passes := 0
@@ -73,7 +75,7 @@ func (c flakyConn) Write(p []byte) (int, error) {
 }
 
 func TestAnImportSettlesACommitThatIsInDoubtAndConflicts(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, network := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}), flaky{new(transport.Network), new(atomic.Bool)}
 	s.commit(catena.NewTxn("p").SetCounter("gold", 5))
 	client := must(catena.NewClient(s.Address(), &catena.Options{Timeout: patience, Network: network}))

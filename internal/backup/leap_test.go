@@ -40,7 +40,7 @@ func (s *site) awaitStillTime() (ticks int64) {
 }
 
 func TestAnArchiveGoesOnAfterTheClocksWereAhead(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, setClocks := withSettableClocks(t)
 	dir := filepath.Join(t.TempDir(), "archive")
 	old.run("feed", "--keep", "4h")
@@ -59,7 +59,7 @@ func TestAnArchiveGoesOnAfterTheClocksWereAhead(t *testing.T) {
 }
 
 func TestALeapThatTheArchiverDidNotSeeIsRefusedToo(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, setClocks := withSettableClocks(t)
 	dir := filepath.Join(t.TempDir(), "archive")
 	old.run("feed", "--keep", "4h")

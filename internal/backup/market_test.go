@@ -11,6 +11,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -81,6 +82,7 @@ func audit(t *testing.T, s *site) (pending int64) {
 }
 
 func TestRestoreInTheMiddleOfTradesMakesNoGold(t *testing.T) {
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 5, Shards: 8})
 	stop := market(t, old)
 	dir := old.backup()

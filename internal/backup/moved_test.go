@@ -66,7 +66,7 @@ func (s *site) gold(partition string) int64 {
 }
 
 func TestNoCallFailsOrCountsTwiceWhileARangeChangesHands(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s := startAssignable(t)
 	var paid [2]atomic.Int64
 	stop := keepRunning(t, 8, func(worker, _ int) error {
@@ -101,7 +101,7 @@ func TestNoCallFailsOrCountsTwiceWhileARangeChangesHands(t *testing.T) {
 }
 
 func TestEverythingFindsARangeWithoutTheMapAndTheMapLearnsOfIt(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s := startAssignable(t)
 	s.commit(catena.NewTxn(wanderer).Add("left behind", 1))
 	s.commit(catena.NewTxn(resident).Add("gold", 3))
@@ -143,7 +143,7 @@ func (n levelless) Dial(ctx context.Context, address, path string, header http.H
 }
 
 func TestWhatCannotFindARangeSaysSoAndNothingWrong(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s := startAssignable(t)
 	old := must(catena.NewClient(s.Address(), &catena.Options{Timeout: patience, Network: levelless{new(transport.Network)}}))
 	defer old.Close()

@@ -6,11 +6,12 @@ import (
 	"testing"
 
 	"example.com/catena"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli"
 )
 
 func TestAnArchiveThatHasWaitedSaysThatItGoesOn(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, _, archiver := archived(t, 1)
 	s.KillAll()
 	archiver.awaitNote("the archive waits")
@@ -21,7 +22,7 @@ func TestAnArchiveThatHasWaitedSaysThatItGoesOn(t *testing.T) {
 }
 
 func TestARestoreWhoseListNobodyReadsSaysWhatItHasDone(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, dir, _ := archived(t, 1)
 	s.commit(catena.NewTxn("realm").Add("gold", 1))
 	want, at := s.keysOf("realm"), s.lastChange("realm")

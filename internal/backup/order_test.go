@@ -35,7 +35,7 @@ func withWrongClocks(t *testing.T, shards int, wrong map[string]time.Duration, d
 
 // That is what makes all that came before a time a state that the cluster had.
 func TestACommitsTimeLiesBetweenItsCallAndItsAnswer(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	const shards = 6
 	wrong := map[string]time.Duration{"node2": time.Hour, "node3": -time.Hour}
 	s := withWrongClocks(t, shards, wrong, 30*time.Millisecond)
@@ -55,7 +55,7 @@ func TestACommitsTimeLiesBetweenItsCallAndItsAnswer(t *testing.T) {
 }
 
 func TestCommitsInTurnHaveRisingTimesWhateverTheClocks(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	const shards = 3
 	s := withWrongClocks(t, shards, map[string]time.Duration{"node2": time.Hour, "node3": -time.Hour}, 30*time.Millisecond)
 	partitions := append(testcluster.PartitionsByShard("first-", shards), testcluster.PartitionsByShard("second-", shards)...)
@@ -76,7 +76,7 @@ func TestCommitsInTurnHaveRisingTimesWhateverTheClocks(t *testing.T) {
 }
 
 func TestTheTimesOfCommitsAgreeWithTheOrderThatReadsHaveSeen(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s := withWrongClocks(t, 2, nil, 0)
 	partitions := testcluster.PartitionsByShard("realm-", 2)
 	slow, quick, head := partitions[0], partitions[1], must(s.Chain(t.Context(), 0))[0]

@@ -16,7 +16,7 @@ import (
 )
 
 func TestNoCopyIsGivenUpWithItsIDsLeftBehind(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
 	old, s := start(t, alone), start(t, alone)
 	pay := func(s *site, partition string) catena.Result {
@@ -41,7 +41,7 @@ func TestNoCopyIsGivenUpWithItsIDsLeftBehind(t *testing.T) {
 }
 
 func TestACopyUnderItsOwnNameBringsTheMarks(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
 	old, s := start(t, alone), start(t, alone)
 	payment := fmt.Sprintf(`{"partition": "realm", "id": "payment", "began_at_ms": %d, "ops": [{"key": "gold", "add": 100}]}`, time.Now().UnixMilli())
@@ -57,7 +57,7 @@ func TestACopyUnderItsOwnNameBringsTheMarks(t *testing.T) {
 }
 
 func TestNoExpiringIDOfACopyRunsAgainWhereverThePartitionGoes(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	pay := func(s *site, id catena.ID) error {
 		return s.commitOnceOpen(catena.NewTxn("realm").WithID(id).Add("gold", 100))
 	}
@@ -91,7 +91,7 @@ func TestNoExpiringIDOfACopyRunsAgainWhereverThePartitionGoes(t *testing.T) {
 }
 
 func TestTheCopyOfAGuestIsNotCreditedAgainByAHomeThatLacksTheID(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	settings := launch.Settings{Nodes: 1, Replicas: 1, Shards: 2}
 	old, s := start(t, settings), start(t, settings)
 	home, guest, id := testcluster.PartitionsByShard("home-", 2)[0], testcluster.PartitionsByShard("guest-", 2)[1], catena.NewExpiringID()
@@ -107,7 +107,7 @@ func TestTheCopyOfAGuestIsNotCreditedAgainByAHomeThatLacksTheID(t *testing.T) {
 }
 
 func TestACopyIntoALongerWindowRunsNoIDThatHadExpired(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	expired := fmt.Sprintf("%012x", time.Now().Add(-old.heads().Settings.IDWindow-time.Minute).UnixMilli())
 	dir := filepath.Join(t.TempDir(), "archive")
@@ -128,7 +128,7 @@ func TestACopyIntoALongerWindowRunsNoIDThatHadExpired(t *testing.T) {
 }
 
 func TestACopyLeavesTheLaterTraceOfAGuest(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
 	old, s := start(t, alone), start(t, alone)
 	for _, s := range []*site{old, s} {
@@ -153,7 +153,7 @@ func TestACopyLeavesTheLaterTraceOfAGuest(t *testing.T) {
 }
 
 func TestACopyInAnotherClusterRepeatsNoVersionOfItsSource(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
 	old, s := start(t, alone), start(t, alone)
 	pay := func(s *site) catena.Version { return s.commit(catena.NewTxn("realm").Add("gold", 1)).Version }

@@ -6,11 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestACopiedMarkLeavesTheFenceOfItsCopiedID(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
 	old, s := start(t, alone), start(t, alone)
 	payment := func(keep time.Duration) string {

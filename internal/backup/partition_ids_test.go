@@ -8,11 +8,12 @@ import (
 	"testing"
 
 	"example.com/catena"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli"
 )
 
 func TestAnIDThatARestoreHasBroughtBackGoesWithItsKeys(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, dir, _ := archived(t, 1)
 	named := func(id string) *catena.Txn { return catena.NewTxn("realm").WithID(catena.NamedID(id)).Add("gold", 1) }
 	rewind := func(to string) { s.run("restore", dir, "--partition", "realm", "--at", to, "--split-commits") }
@@ -40,7 +41,7 @@ func TestAnIDThatARestoreHasBroughtBackGoesWithItsKeys(t *testing.T) {
 }
 
 func TestAnIDThatMustStayIsNotReplacedByAnEarlierUseOfItsName(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, dir, _ := archived(t, 1)
 	named := func(id string) *catena.Txn { return catena.NewTxn("realm").WithID(catena.NamedID(id)) }
 	for _, id := range []string{"gift", "order", "payment"} {
@@ -67,7 +68,7 @@ func TestAnIDThatMustStayIsNotReplacedByAnEarlierUseOfItsName(t *testing.T) {
 }
 
 func TestARestoreSplitsNoCommitUnasked(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, dir, _ := archived(t, 1)
 	to := func(at string, flags ...string) []string {
 		return append([]string{"restore", dir, "--partition", "realm", "--at", at}, flags...)
@@ -106,7 +107,7 @@ func TestARestoreSplitsNoCommitUnasked(t *testing.T) {
 }
 
 func TestHalfAppliedNamesWhatTheEndOfATornRestoreHasSplit(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, dir, _ := archived(t, 1)
 	give := func() { s.commit(catena.NewTxn("realm").Add("gold", -1).In("guest").Credit("gold", 1)) }
 	first := s.paid("realm")
@@ -129,7 +130,7 @@ func TestHalfAppliedNamesWhatTheEndOfATornRestoreHasSplit(t *testing.T) {
 }
 
 func TestTheIDOfACommitThatIsInForceReplaysAfterARestore(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, dir, _ := archived(t, 1)
 	pay := func() *catena.Txn { return catena.NewTxn("realm").WithID(catena.NamedID("pay")).Add("gold", 1) }
 	buy := func() *catena.Txn { return catena.NewTxn("realm").WithID(catena.NamedID("buy")).Spend("gold", 1) }

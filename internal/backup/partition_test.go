@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli"
 	"example.com/catena/internal/cli/launch"
 )
@@ -31,7 +32,7 @@ func (s *site) lastChange(partition string) string {
 }
 
 func TestAPartitionGoesBackWholeWhileOthersServe(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, dir, ctx := start(t, launch.Settings{Nodes: 4, Shards: 2}), filepath.Join(t.TempDir(), "archive"), t.Context()
 	s.run("feed", "--keep", "1h")
 	named := func(id string) *catena.Txn { return catena.NewTxn("realm").WithID(catena.NamedID(id)) }
@@ -165,7 +166,7 @@ func (s *site) commandWithin(timeout string, notes io.Writer, args ...string) (s
 }
 
 func TestAPartitionInTheMiddleOfTradesGoesBackAndCountsWhatItCuts(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, dir := start(t, launch.Settings{Nodes: 3, Shards: 3}), filepath.Join(t.TempDir(), "archive")
 	s.run("feed", "--keep", "1h")
 	s.commit(catena.NewTxn("realm").SetCounter("gold", 0))

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/catena"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli"
 )
 
@@ -18,7 +19,7 @@ func TestARestoreListsOnlyWhatItUndoesItself(t *testing.T) {
 		"after its undoing": {{to: "start", want: "a b"}, {pay: "c", to: "b", want: "c"}, {to: "c", want: "a b"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			testcluster.Parallel(t)
 			p := paidTwice(t)
 			for i, step := range steps {
 				if step.pay != "" {
@@ -33,7 +34,7 @@ func TestARestoreListsOnlyWhatItUndoesItself(t *testing.T) {
 }
 
 func TestAListThatWasLostComesAgain(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	p := paidTwice(t)
 	reader, broken := io.Pipe()
 	check(t, reader.Close())

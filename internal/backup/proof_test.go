@@ -26,7 +26,7 @@ func entriesOf(dir string) []string {
 }
 
 func TestNoReaderOfAnArchiveTakesAnOmittedValueForAnEmptyOne(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 2)
 	old.commit(catena.NewTxn("realm").Put("save", []byte("whole")))
 	ticks, at := old.tick()
@@ -58,7 +58,7 @@ func TestNoReaderOfAnArchiveTakesAnOmittedValueForAnEmptyOne(t *testing.T) {
 }
 
 func TestAStandbyDoesNotSkipAnEntryThatWasWrittenAnew(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 1)
 	kept, at := old.tick()
 	old.awaitMetric("archive", at)
@@ -82,7 +82,7 @@ func TestAStandbyDoesNotSkipAnEntryThatWasWrittenAnew(t *testing.T) {
 }
 
 func TestARestoreAtLevel1AppliesNoCountToEntriesThatWereWrittenAnew(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	// Three waves have more sections than one job takes.
 	const shards = 32
 	old := startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: shards}, Prepare: atLevel(release.Level1)})
@@ -125,7 +125,7 @@ func TestARestoreAtLevel1AppliesNoCountToEntriesThatWereWrittenAnew(t *testing.T
 }
 
 func TestAFullBackupNeedsNoEntryFromBeforeItsCut(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 1)
 	ticks, _ := old.tick()
 	archiver.stop()
@@ -141,7 +141,7 @@ func TestAFullBackupNeedsNoEntryFromBeforeItsCut(t *testing.T) {
 }
 
 func TestTwoCommandsLeaveAStandbyThatNeedsNoArchive(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 2)
 	s := newSite(t)
 	s.follow(dir).end(syscall.SIGKILL)
@@ -160,7 +160,7 @@ func TestTwoCommandsLeaveAStandbyThatNeedsNoArchive(t *testing.T) {
 
 // That release wrote this archive. Its command was stopped at the time below, and was away while large values were written and moved.
 func TestAnArchiveOfRelease060RestoresUpToItsHarm(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	packed, dir, s := must(zip.OpenReader("testdata/archive-0.6.0.zip")), t.TempDir(), newSite(t)
 	defer packed.Close()
 	check(t, os.CopyFS(dir, packed))

@@ -16,7 +16,7 @@ import (
 )
 
 func TestAReshardWaitsForOldClientsAndBackupsFollowIt(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Shards: 2})
 	old := must(catena.NewClient(s.Address(), &catena.Options{Timeout: patience, Network: levelless{new(transport.Network)}}))
 	defer old.Close()
@@ -48,7 +48,7 @@ func TestAReshardWaitsForOldClientsAndBackupsFollowIt(t *testing.T) {
 }
 
 func TestAFreezeFindsTheShardsThatWereAddedAfterItBegan(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	heads := s.heads()
 	s.run("reshard", "3")
@@ -61,7 +61,7 @@ func TestAFreezeFindsTheShardsThatWereAddedAfterItBegan(t *testing.T) {
 }
 
 func TestARestoreSaysThatItsClusterHasBeenResharded(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	dir := s.backup()
 	s.run("reshard", "2")
@@ -69,7 +69,7 @@ func TestARestoreSaysThatItsClusterHasBeenResharded(t *testing.T) {
 }
 
 func TestAReshardLeavesAloneWhatWasIsolatedAfterItsPlan(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	// The second lies in the range that is to move.
 	for _, partition := range testcluster.PartitionsByShard("realm-", 2) {
 		s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
@@ -87,7 +87,7 @@ func TestAReshardLeavesAloneWhatWasIsolatedAfterItsPlan(t *testing.T) {
 }
 
 func TestAReshardAddsNoShardsThatTheMemoryCannotHold(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	operator := s.Admin()
 	defer operator.Close()

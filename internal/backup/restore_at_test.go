@@ -11,12 +11,13 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/check/teststore"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestAnInterruptedRestoreKeepsItsBackupAndItsAim(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	store, old := teststore.Start(t), start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	with := func(args ...string) []string {
 		return slices.Concat(args, []string{"s3://backups/archive", "--s3-endpoint", store.Endpoint})
@@ -68,7 +69,7 @@ func TestAnInterruptedRestoreKeepsItsBackupAndItsAim(t *testing.T) {
 }
 
 func TestOfTwoRestoresThatBeginAtOnceOneFinishes(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 24, AwaitRestore: true})
 	var (

@@ -21,6 +21,7 @@ import (
 )
 
 func TestRestoreKeepsTheContract(t *testing.T) {
+	testcluster.Parallel(t)
 	old, ctx := start(t, launch.Settings{Nodes: 3, Shards: 4}), t.Context()
 	requests := []*catena.Txn{
 		catena.NewTxn("p").WithID(catena.NamedID("applied")).Add("gold", 5).Put("gone", nil),
@@ -76,6 +77,7 @@ func TestRestoreKeepsTheContract(t *testing.T) {
 
 // The new cluster's window is long enough to take the forgotten ID for a new one.
 func TestRestoreKeepsTheEdgeOfTheIDWindow(t *testing.T) {
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 3, Shards: 2, IDWindow: time.Second})
 	forgotten := catena.NewTxn("p").Add("gold", 1)
 	old.commit(forgotten)
@@ -112,6 +114,7 @@ func fill(s *site, megabytes int) {
 }
 
 func TestDamagedBackupIsRefusedBeforeAnythingIsWritten(t *testing.T) {
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 3, Shards: 3})
 	fill(old, 1)
 	good := old.backup()
@@ -155,6 +158,7 @@ func TestDamagedBackupIsRefusedBeforeAnythingIsWritten(t *testing.T) {
 
 // A refusal has no version and changes no key, but its ID could clash with one in the backup.
 func TestOneRefusalMakesAClusterNotEmpty(t *testing.T) {
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 3, Shards: 2})
 	dir := s.backup()
 	_, _ = s.client.Resolve(t.Context(), "p", catena.NamedID("id"))
@@ -196,6 +200,7 @@ func pipeSecondRead(t *testing.T, path string, second func(io.Writer)) (repair f
 }
 
 func TestInterruptedRestoreCarriesOn(t *testing.T) {
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 3, Shards: 2})
 	other := old.backup()
 	fill(old, 32)

@@ -62,6 +62,7 @@ func (s *site) expectRetired() {
 }
 
 func TestARetiredClusterNeverAnswersAgainAndKeepsItsData(t *testing.T) {
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 3, Shards: 2})
 	s.commit(catena.NewTxn("p").Add("gold", 7))
 	id := s.client.ClusterID()
@@ -95,6 +96,7 @@ func TestARetiredClusterNeverAnswersAgainAndKeepsItsData(t *testing.T) {
 }
 
 func TestARetirementFailsUntilEveryServerHasStoredIt(t *testing.T) {
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 5, Shards: 2})
 	// The members' own ID now differs from the cluster's.
 	s.rebuildService("")

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -70,7 +71,7 @@ func checkExport(t *testing.T, export string, whole bool) {
 }
 
 func TestCopiesHaveNoHalfOfACommit(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 3, Shards: 5})
 	stop := bazaar(t, old)
 	var dir string
@@ -102,7 +103,7 @@ func TestCopiesHaveNoHalfOfACommit(t *testing.T) {
 }
 
 func TestPartitionsOfOneTimeHaveNoHalfOfACommit(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, archive := start(t, launch.Settings{Nodes: 3, Shards: 5}), filepath.Join(t.TempDir(), "archive")
 	s.run("feed", "--keep", "1h")
 	stop := bazaar(t, s)

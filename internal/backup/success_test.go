@@ -38,6 +38,7 @@ func (s *site) loseShard(shard cluster.ShardID) {
 }
 
 func TestARestoreFillsAShardThatWasLostAfterIt(t *testing.T) {
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	fill(old, 1)
 	dir, want := old.backup(), old.records()
@@ -51,6 +52,7 @@ func TestARestoreFillsAShardThatWasLostAfterIt(t *testing.T) {
 }
 
 func TestARestoreIntoAFrozenClusterFreezesAShardThatWasLost(t *testing.T) {
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	dir, s := old.backup(), start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true})
 	s.run("freeze")
@@ -64,6 +66,7 @@ func TestARestoreIntoAFrozenClusterFreezesAShardThatWasLost(t *testing.T) {
 }
 
 func TestARestoreKeepsAFreezeThatEveryShardHasLost(t *testing.T) {
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	dir, s := old.backup(), start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1, AwaitRestore: true})
 	for _, step := range []struct {
@@ -87,6 +90,7 @@ func TestARestoreKeepsAFreezeThatEveryShardHasLost(t *testing.T) {
 }
 
 func TestARestoreFailsIfAShardIsLostAfterItsLoad(t *testing.T) {
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2})
 	fill(old, 1)
 	dir, want := old.backup(), old.records()
@@ -134,7 +138,7 @@ func atEachLevel(t *testing.T, test func(*testing.T, release.Level)) {
 	t.Parallel()
 	for level := range release.Level1 + 1 {
 		t.Run(fmt.Sprint("level ", level), func(t *testing.T) {
-			t.Parallel()
+			testcluster.Parallel(t)
 			test(t, level)
 		})
 	}
@@ -164,6 +168,7 @@ func testAFolderHasOneBackup(t *testing.T, level release.Level) {
 
 // A command of another release may not understand what a head says of its shard.
 func TestAHeadHandsOverNoShardThatLacksItsRestore(t *testing.T) {
+	testcluster.Parallel(t)
 	heads := start(t, launch.Settings{Nodes: 3, Shards: 1, AwaitRestore: true}).heads()
 	cut := must(heads.Cut(t.Context(), heads.AllShards()))
 	err := eachRecord(t.Context(), cut, store.Selection{}, func(*store.Row, []byte) error { return nil })
@@ -173,6 +178,7 @@ func TestAHeadHandsOverNoShardThatLacksItsRestore(t *testing.T) {
 }
 
 func TestACommandOfAnEarlierReleaseIsRefused(t *testing.T) {
+	testcluster.Parallel(t)
 	heads := start(t, launch.Settings{Nodes: 3, Shards: 2}).heads()
 	cut := must(heads.Cut(t.Context(), heads.AllShards()))
 	defer cut.Close()
@@ -197,6 +203,7 @@ func TestABackupLeavesAHungHeadThatHasLeftTheChain(t *testing.T) {
 }
 
 func TestStalledShardsKeepNoOtherOfTheirHeadFrozen(t *testing.T) {
+	testcluster.Parallel(t)
 	const shards = 72
 	s := start(t, launch.Settings{Nodes: 3, Replicas: 2, Shards: shards})
 	s.run("wait")
@@ -215,9 +222,10 @@ func TestStalledShardsKeepNoOtherOfTheirHeadFrozen(t *testing.T) {
 }
 
 func TestVerifyEndsWhateverHangs(t *testing.T) {
+	t.Parallel()
 	for name, place := range map[string]int{"head": 0, "tail": 2} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			testcluster.Parallel(t)
 			s := start(t, launch.Settings{Nodes: 3, Shards: 1})
 			s.run("wait")
 			chain := must(s.Chain(t.Context(), 0))
@@ -235,6 +243,7 @@ func TestVerifyEndsWhateverHangs(t *testing.T) {
 }
 
 func TestABackupAndARestoreReserveTheirMemory(t *testing.T) {
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	fill(old, 24)
 	heads := old.heads()
@@ -268,6 +277,7 @@ func TestABackupAndARestoreReserveTheirMemory(t *testing.T) {
 }
 
 func TestACommandThatPausesKeepsNoOtherWaitingAndMissesNothing(t *testing.T) {
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	for i := range 6 {
 		s.commit(catena.NewTxn("p").Put(fmt.Sprint(i), make([]byte, wire.MaxValue)))

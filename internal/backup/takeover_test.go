@@ -6,11 +6,12 @@ import (
 	"testing"
 
 	"example.com/catena/internal/backup"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestABackupThatWasTakenOverLeavesTheCutToItsSuccessor(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, dir := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}), filepath.Join(t.TempDir(), "backup")
 	fill(s, 2)
 	first := s.spawn("backup", dir, "--rate", "20KiB")

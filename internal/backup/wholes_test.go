@@ -3,11 +3,12 @@ package backup_test
 import (
 	"testing"
 
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestAPartThatARestoreFinishesIsNoHalf(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	alone := launch.Settings{Nodes: 1, Shards: 3, Replicas: 1, MinCopies: 1}
 	s, restored := start(t, alone), start(t, alone)
 	stop := bazaar(t, s)

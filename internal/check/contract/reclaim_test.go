@@ -38,7 +38,7 @@ func verify(t testing.TB, cluster *testcluster.Cluster) {
 
 func TestAnIdleClusterGivesSpaceBack(t *testing.T) {
 	const keys, valueSize, perCommit = 10_000, 2000, 100
-	t.Parallel()
+	testcluster.Long(t)
 	cluster := testcluster.New(t, testcluster.Options{
 		Settings: launch.Settings{Nodes: 3, Shards: 2, IDWindow: 20 * time.Second},
 	})

@@ -16,6 +16,7 @@ import (
 
 // Pebble takes the bad record for the end of its manifest, and so opens the database as it was a flush earlier.
 func TestADamagedManifestDoesNotRollTheLastCopyBack(t *testing.T) {
+	testcluster.Parallel(t)
 	r := newRig(t, testcluster.Options{Settings: launch.Settings{Nodes: 3}})
 	last, others := r.Nodes()[2], r.Nodes()[:2]
 	r.pay(100)

@@ -38,6 +38,7 @@ func mountLargeSectors(t *testing.T) string {
 }
 
 func TestANodeRunsOnSectorsOf16KiB(t *testing.T) {
+	testcluster.Parallel(t)
 	dir := mountLargeSectors(t)
 	r := newRig(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, MinCopies: 1}})
 	node := r.Nodes()[0]

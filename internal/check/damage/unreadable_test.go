@@ -87,6 +87,7 @@ func (r *rig) expectOneLoss(node *testcluster.Process, step func()) {
 }
 
 func TestAnUnreadableBlockOfADatabaseCostsOneReplica(t *testing.T) {
+	t.Parallel()
 	const head, tail = 0, 2
 	for reader, c := range map[string]struct {
 		place int
@@ -119,7 +120,7 @@ func TestAnUnreadableBlockOfADatabaseCostsOneReplica(t *testing.T) {
 		}},
 	} {
 		t.Run(reader, func(t *testing.T) {
-			t.Parallel()
+			testcluster.Parallel(t)
 			r := newRig(t, testcluster.Options{Settings: launch.Settings{Nodes: 3}})
 			r.writeItems()
 			r.settle()
@@ -139,13 +140,14 @@ func TestAnUnreadableBlockOfADatabaseCostsOneReplica(t *testing.T) {
 }
 
 func TestAnUnreadableBlockOfTheLogCostsAtMostOneReplica(t *testing.T) {
+	t.Parallel()
 	restart := func(r *rig, node *testcluster.Process) {
 		node.Kill()
 		r.must(node.Start())
 		r.awaitWhole()
 	}
 	t.Run("a replay", func(t *testing.T) {
-		t.Parallel()
+		testcluster.Parallel(t)
 		r := newRig(t, testcluster.Options{Settings: launch.Settings{Nodes: 3}})
 		victim := r.chain(0)[2]
 		r.writeItems()
@@ -156,7 +158,7 @@ func TestAnUnreadableBlockOfTheLogCostsAtMostOneReplica(t *testing.T) {
 		r.expectOneLoss(victim, func() {})
 	})
 	t.Run("a joiner's copy", func(t *testing.T) {
-		t.Parallel()
+		testcluster.Parallel(t)
 		r := newRig(t, testcluster.Options{Settings: launch.Settings{Nodes: 3}})
 		away := r.chain(0)[0]
 		away.Kill()
@@ -171,7 +173,7 @@ func TestAnUnreadableBlockOfTheLogCostsAtMostOneReplica(t *testing.T) {
 	})
 	// The sweep has the case of a spill that cannot be read.
 	t.Run("a stand-in's spilling", func(t *testing.T) {
-		t.Parallel()
+		testcluster.Parallel(t)
 		r := newRig(t, testcluster.Options{Settings: launch.Settings{Nodes: 4}})
 		chain := r.chain(0)
 		standIn := r.outside(chain)

@@ -47,7 +47,7 @@ type site struct {
 }
 
 func start(t *testing.T, o testcluster.Options) *site {
-	t.Parallel()
+	testcluster.Parallel(t)
 	if o.Binary = testcluster.Binary(t, "faults"); o.Shards == 0 {
 		o.Settings = launch.Settings{Nodes: 4, Shards: 4}
 	}

@@ -20,7 +20,7 @@ import (
 )
 
 func TestARenewalForTheWrongHostIsNotAdopted(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	r := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 3}, TLS: true})
 	authority, err := certs.LoadAuthority(certs.Named(string(r.Certs()), certs.AuthorityName))
 	must(t, err)
@@ -54,7 +54,7 @@ func (r *rig) awaitExpiry(want time.Time) {
 }
 
 func TestTheExpiryMetricCountsTheWholeChain(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	r := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 3}, TLS: true})
 	files := r.Certs().Network(transport.Node)
 	trusted, err := os.ReadFile(files.CA)

@@ -36,7 +36,7 @@ func (r *rig) cloneNodes(t *testing.T) (clones []*testcluster.Process) {
 }
 
 func TestNodesKeepTheirNamesFromTheirClones(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	r := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 1}, TLS: true})
 	address := r.Nodes()[0].Address
 	r.run(address, "put", "realm", "gold", "100")
@@ -68,7 +68,7 @@ func TestNodesKeepTheirNamesFromTheirClones(t *testing.T) {
 }
 
 func TestARetiredCloneDoesNotCountForItsOriginal(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	r := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 1}})
 	original, clone := r.Nodes()[0], r.cloneNodes(t)[0]
 	must(t, clone.Start())
@@ -91,7 +91,7 @@ func TestARetiredCloneDoesNotCountForItsOriginal(t *testing.T) {
 }
 
 func TestClonesOfAWholeChainDoNotServeOlderData(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	r := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 1}})
 	address := r.Nodes()[0].Address
 	r.run(address, "put", "realm", "gold", "100")

@@ -15,7 +15,7 @@ import (
 )
 
 func TestHandshakesWithAFrozenPeerDoNotPileUp(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	r := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 3}, TLS: true})
 
 	frozen, err := net.Listen("tcp", "127.0.0.1:0")
@@ -48,7 +48,7 @@ func TestHandshakesWithAFrozenPeerDoNotPileUp(t *testing.T) {
 }
 
 func TestANodeThatIsTurnedAwayIsNotReady(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	r := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 3}})
 	old := r.Nodes()[0]
 	answers := func(p *testcluster.Process, want string) func() bool {

@@ -126,7 +126,7 @@ func isolate(t *testing.T) bool {
 		raiseLoopback(t)
 		return true
 	}
-	t.Parallel()
+	testcluster.Long(t)
 	inside := func(args ...string) *exec.Cmd {
 		cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
 		cmd.SysProcAttr = &syscall.SysProcAttr{

@@ -47,9 +47,7 @@ func TestPromisesHoldWhereAllFeaturesMeet(t *testing.T) {
 
 func runOwn(t *testing.T, o *Options, tags ...string) {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("runs a cluster for half a minute")
-	}
+	testcluster.Long(t)
 	binary, err := testcluster.Build(tags...)
 	if err != nil {
 		t.Fatal(err)
@@ -67,6 +65,7 @@ func runOwn(t *testing.T, o *Options, tags ...string) {
 }
 
 func TestPromisesHoldUnderTLS(t *testing.T) {
+	testcluster.Parallel(t)
 	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 4}, TLS: true})
 	file := func(name string) string { return filepath.Join(string(c.Certs()), name) }
 	err := Run(t.Context(), &Options{

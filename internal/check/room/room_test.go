@@ -46,7 +46,7 @@ type rig struct {
 }
 
 func start(t *testing.T, settings launch.Settings, diskSize int64, memberFlags ...string) *rig {
-	t.Parallel()
+	testcluster.Long(t)
 	r := &rig{T: t, diskSize: diskSize}
 	r.Cluster = testcluster.New(t, testcluster.Options{
 		Binary: testcluster.Binary(t, "faults"), Settings: settings, MemberFlags: append(memberFlags, testcluster.PatientService...),

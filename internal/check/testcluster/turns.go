@@ -23,12 +23,13 @@ func Parallel(t *testing.T) {
 	t.Helper()
 	t.Parallel()
 	dir := filepath.Join(os.TempDir(), fmt.Sprint("catena-turns-", os.Getuid()))
-	for ; ; time.Sleep(100 * time.Millisecond) {
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
 		turn, err := takeTurn(dir, 2+runtime.NumCPU()*5/8)
 		if err != nil {
 			t.Fatal(err)
 		}
 		if turn != nil {
+			t.Logf("waited %.1f s for its turn", time.Since(began).Seconds())
 			t.Cleanup(func() { _ = turn.Close() })
 			return
 		}

@@ -15,10 +15,7 @@ func TestScenarios(t *testing.T) {
 	t.Cleanup(testcluster.RemoveBuilds)
 	run := func(label, scenario string, kestrel bool) {
 		t.Run(label, func(t *testing.T) {
-			t.Parallel()
-			// More clusters at once would only slow each other, and fill the disk.
-			running <- struct{}{}
-			defer func() { <-running }()
+			testcluster.Long(t)
 			o := Options{Short: true, Kestrel: kestrel, Seed: 1, Duration: time.Hour, Out: t.TempDir(), Binary: binary}
 			if err := Run(t.Context(), scenario, o, t.Output()); err != nil {
 				t.Error(err)
@@ -32,8 +29,6 @@ func TestScenarios(t *testing.T) {
 		run(name+"-kestrel", name, true)
 	}
 }
-
-var running = make(chan struct{}, 3)
 
 func TestBadOptionsAreNamed(t *testing.T) {
 	for _, c := range []struct {
