@@ -22,7 +22,9 @@ func TestBenchKestrel(t *testing.T) {
 			t.Errorf("the calls of the kind %s are %+v", kind, f)
 		}
 	}
-	if first.OfferedPerS != 300 || first.Figures != first.Calls["trade"] || first.GetsPerS < first.AppliedPerS {
+	trades := first.Calls["trade"]
+	trades.Verdict = "" // the headline's verdict is about all kinds of call
+	if first.OfferedPerS != 300 || first.Figures != trades || first.GetsPerS < first.AppliedPerS {
 		t.Errorf("the headline is not that of the trades: %+v", first.Summary)
 	}
 	const live = 3 * 120 * 73_400
