@@ -17,7 +17,6 @@ import (
 )
 
 func clusterOnSmallDisks(t *testing.T) (*testcluster.Cluster, shell) {
-	t.Parallel()
 	c := testcluster.New(t, testcluster.Options{
 		Binary: testcluster.Binary(t, "faults"), Settings: launch.Settings{Nodes: 3, Shards: 8}, Prepare: giveDisk(t, 0),
 	})
