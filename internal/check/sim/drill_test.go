@@ -27,6 +27,9 @@ func runDrill(t *testing.T, o DrillOptions) (steps []Step) {
 }
 
 func TestDrillMeetsItsTargets(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes more than 10 s")
+	}
 	t.Parallel()
 	// Above 125 nodes heartbeats are spaced out, so failures are found by probes.
 	steps := runDrill(t, DrillOptions{Seed: 1, Nodes: 240, Shards: 480, PacketRate: 25000, LeaderDiesAfter: 100 * ms})
@@ -52,6 +55,9 @@ func TestDrillMeetsItsTargets(t *testing.T) {
 }
 
 func TestDrillReplaysAndFeelsTheLeadersLimit(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes more than 10 s")
+	}
 	t.Parallel()
 	o := DrillOptions{Seed: 2, Nodes: 48, Shards: 96}
 	free := runDrill(t, o)

@@ -20,32 +20,38 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// This is not parallel: beside the large runs, each of its many collections would mark their heaps too.
 func TestFixedSeeds(t *testing.T) {
-	t.Parallel()
 	var (
-		total   Counts
-		results [2500]Result
-		runs    errgroup.Group
+		total Counts
+		runs  errgroup.Group
 	)
-	runs.SetLimit(min(runtime.GOMAXPROCS(0), 5))
+	results := make([]Result, 2500)
+	if testing.Short() {
+		results = results[:250]
+	}
+	runs.SetLimit(min(runtime.GOMAXPROCS(0), 6))
 	for seed := range results {
 		runs.Go(func() error { results[seed] = Run(Options{Seed: uint64(seed)}); return nil })
 	}
 	_ = runs.Wait()
 	for seed, result := range results {
 		if result.Err != nil {
-			t.Fatalf("go run ./cmd/simulate --trace --seed %d: %v", seed, result.Err)
+			t.Errorf("go run ./cmd/simulate --trace --seed %d: %v", seed, result.Err)
 		}
 		total.Add(result.Counts)
 	}
 	for counter, n := range total {
-		if n < 170 {
+		if n < 170 && !testing.Short() {
 			t.Errorf("the seeds reach only %d %v", n, Counter(counter))
 		}
 	}
 }
 
 func TestLargeCluster(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes more than 10 s")
+	}
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 0))
 	large := drawSettings(random, Options{Nodes: 120, Shards: 600})
