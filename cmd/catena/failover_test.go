@@ -84,11 +84,7 @@ func (l *load) awaitTrades() {
 
 func (l *load) awaitThat(what string, holds func() bool) {
 	l.Helper()
-	for ; !holds(); time.Sleep(5 * time.Millisecond) {
-		if l.ctx.Err() != nil {
-			l.Fatalf("gave up waiting until %s", what)
-		}
-	}
+	testcluster.Await(l.ctx, l.T, what, holds)
 }
 
 // audit fails the test if a trade was lost or doubled, or if replicas differ.

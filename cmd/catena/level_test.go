@@ -26,13 +26,7 @@ func (s shell) shows(want string) {
 // awaitCurrent waits for a current status for which holds is true.
 func (s shell) awaitCurrent(c *testcluster.Cluster, what string, holds func(*admin.Status) bool) {
 	s.Helper()
-	_, err := c.Wait(s.ctx, func(status *admin.Status) error {
-		if !status.Current || !holds(status) {
-			return fmt.Errorf("it is not so that %s: %s", what, status.Problem)
-		}
-		return nil
-	})
-	s.must(err)
+	c.AwaitStatus(s.ctx, s.T, what, func(status *admin.Status) bool { return status.Current && holds(status) })
 }
 
 // haveFormatsOf reads the first lines by which older programs refuse a folder.

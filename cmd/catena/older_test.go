@@ -11,11 +11,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
@@ -69,11 +67,7 @@ func (s shell) renew(c *testcluster.Cluster, processes ...*testcluster.Process) 
 
 func (s shell) awaitLogged(p *testcluster.Process, text string) {
 	s.Helper()
-	for !strings.Contains(p.LogTail(50), text) {
-		if !sleep.For(s.ctx, 50*time.Millisecond) {
-			s.Fatalf("%s has not logged %q", p.Name, text)
-		}
-	}
+	testcluster.Await(s.ctx, s.T, p.Name+" has logged "+text, func() bool { return strings.Contains(p.LogTail(50), text) })
 }
 
 func TestTwoProgramsOlderOnesHoldAnUpgradeUpAndAreRefusedAfterIt(t *testing.T) {

@@ -11,13 +11,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"example.com/catena/api"
 	"example.com/catena/internal/base/certs"
-	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/check/testcluster"
 )
@@ -35,11 +33,9 @@ func (s shell) awaitLogs(c *testcluster.Cluster, patterns ...string) {
 	s.Helper()
 	for _, pattern := range patterns {
 		line := regexp.MustCompile(pattern)
-		for !slices.ContainsFunc(c.All(), func(p *testcluster.Process) bool { return line.MatchString(s.contents(p.Log)) }) {
-			if !sleep.For(s.ctx, 20*time.Millisecond) {
-				s.Fatalf("no log has %q", pattern)
-			}
-		}
+		testcluster.Await(s.ctx, s.T, "a log has "+pattern, func() bool {
+			return slices.ContainsFunc(c.All(), func(p *testcluster.Process) bool { return line.MatchString(s.contents(p.Log)) })
+		})
 	}
 }
 

@@ -10,11 +10,12 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestTheFeedKeepsBeyondItsSizeWhatAnArchiverHasYetToTake(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	const size = 1 << 20
 	alone, dir := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}, filepath.Join(t.TempDir(), "archive")
 	kept, unarchived := start(t, alone), start(t, alone)
@@ -63,7 +64,7 @@ func TestTheFeedKeepsBeyondItsSizeWhatAnArchiverHasYetToTake(t *testing.T) {
 }
 
 func TestAFifthArchiveIsRefusedUntilAnotherIsReleased(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, first, archiver := archived(t, 1)
 	for range 3 {
 		s.archiveTo(filepath.Join(t.TempDir(), "archive"))

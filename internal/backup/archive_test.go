@@ -16,6 +16,7 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/check/teststore"
 	"example.com/catena/internal/cli/launch"
 )
@@ -101,7 +102,7 @@ func (s *site) ticks() int64 { return must(s.client.Get(s.t.Context(), "clock", 
 func stamp(at time.Time) string { return at.Format(time.RFC3339Nano) }
 
 func TestAnArchiveGivesAWholeStateAtAnyTimeThroughFailures(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	store, old := teststore.Start(t), start(t, launch.Settings{Nodes: 4, Shards: 6})
 	old.run("feed", "--keep", "1h")
 	target := []string{"s3://backups/archive", "--s3-endpoint", store.Endpoint}
@@ -169,7 +170,7 @@ func TestAnArchiveGivesAWholeStateAtAnyTimeThroughFailures(t *testing.T) {
 }
 
 func TestAStandbyKeepsUpThroughFailuresUntilItIsPromoted(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, s := start(t, launch.Settings{Nodes: 3, Shards: 4}), start(t, launch.Settings{Nodes: 3, Shards: 3, AwaitRestore: true})
 	dir := filepath.Join(t.TempDir(), "archive")
 	old.refuses("needs the change feed", "backup", "--follow", dir)
@@ -223,7 +224,7 @@ func TestAStandbyKeepsUpThroughFailuresUntilItIsPromoted(t *testing.T) {
 }
 
 func TestAnArchiveWithAGapRefusesOnlyTheTimesInIt(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2}), filepath.Join(t.TempDir(), "archive")
 	old.run("feed", "--keep", "1h")
 	_, tooEarly := old.tick()

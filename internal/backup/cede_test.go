@@ -10,6 +10,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/backup"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -30,7 +31,7 @@ func (s *site) demandCeded(t *testing.T) {
 }
 
 func TestAPromotionClosesTheOldClusterUntilItIsTakenBack(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 2)
 	s := newSite(t)
 	s.follow(dir)
@@ -68,7 +69,7 @@ func (s *site) restart(t *testing.T) {
 }
 
 func TestAThawSinceTheProofFailsThePromotion(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2})
 	old.run("wait")
 	old.run("freeze")
@@ -82,7 +83,7 @@ func TestAThawSinceTheProofFailsThePromotion(t *testing.T) {
 }
 
 func TestTheArchiverOfAClusterThatReturnsHasItCede(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 2)
 	s := newSite(t)
 	s.follow(dir)
@@ -96,7 +97,7 @@ func TestTheArchiverOfAClusterThatReturnsHasItCede(t *testing.T) {
 }
 
 func TestAStandbyCedesToALaterOne(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 1)
 	first, second := newSite(t), newSite(t)
 	first.follow(dir)
@@ -113,7 +114,7 @@ func TestAStandbyCedesToALaterOne(t *testing.T) {
 }
 
 func TestAShardStaysCededWithoutItsData(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	s.run("wait")
 	s.run("freeze")

@@ -10,11 +10,12 @@ import (
 	"time"
 
 	"example.com/catena/internal/backup"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestAFreezeAndAThawThatBothSucceedLeaveAllShardsAlike(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 16})
 	freezer, thawer := s.heads(), s.heads()
 	for range 20 {
@@ -32,7 +33,7 @@ func TestAFreezeAndAThawThatBothSucceedLeaveAllShardsAlike(t *testing.T) {
 }
 
 func TestANodeThatHasConsentedToARetirementThawsNothing(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	s.run("freeze")
 	ask := func() bool {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -20,7 +21,7 @@ func (s *site) importText(lines string, flags ...string) {
 }
 
 func TestNoExpiringIDRunsAgainAfterAnImport(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
 	old, s, id := start(t, alone), start(t, alone), catena.NewExpiringID()
 	pay := func(s *site, partition string, id catena.ID) error {
@@ -45,7 +46,7 @@ func TestNoExpiringIDRunsAgainAfterAnImport(t *testing.T) {
 }
 
 func TestAnImportIntoALongerWindowRunsNoIDThatItsSourceHadForgotten(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1, IDWindow: 2 * time.Second})
 	var id catena.ID
 	pay := func(s *site) error { return s.commitOnceOpen(catena.NewTxn("realm").WithID(id).Add("gold", 100)) }

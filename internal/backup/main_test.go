@@ -47,11 +47,7 @@ func check(t *testing.T, err error) {
 
 func eventually(t *testing.T, what string, done func() bool) {
 	t.Helper()
-	for began := time.Now(); !done(); time.Sleep(5 * time.Millisecond) {
-		if time.Since(began) > patience {
-			t.Fatalf("waited in vain until %s", what)
-		}
-	}
+	testcluster.AwaitWithin(t, patience, what, done)
 }
 
 // awaitCount waits for as long as the count grows, so it demands no speed.

@@ -7,11 +7,12 @@ import (
 	"testing"
 
 	"example.com/catena"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestAnAppliedOutcomeThatComesWithItsKeysReplacesOnlyARefusal(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
 	old, file := start(t, alone), filepath.Join(t.TempDir(), "export")
 	spend := func(s *site, id catena.ID, gold int64) error {

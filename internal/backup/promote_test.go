@@ -9,11 +9,12 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/backup"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
 func TestAllPromotionsOfAStandbyPrintOneTime(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 2)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 8, AwaitRestore: true})
 	standby := s.follow(dir)
@@ -34,7 +35,7 @@ func TestAllPromotionsOfAStandbyPrintOneTime(t *testing.T) {
 }
 
 func TestAStandbyIsNotOpenedBesideAClusterThatTakesWrites(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 2)
 	s, second := newSite(t), newSite(t)
 	s.follow(dir)
@@ -74,7 +75,7 @@ func TestAStandbyIsNotOpenedBesideAClusterThatTakesWrites(t *testing.T) {
 }
 
 func TestAPromotionEndsACommandThatWasOnlyPaused(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 1)
 	s := newSite(t)
 	s.follow(dir)
@@ -87,7 +88,7 @@ func TestAPromotionEndsACommandThatWasOnlyPaused(t *testing.T) {
 }
 
 func TestAPromotionWithoutProofNeedsTheOperatorsWord(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 1)
 	kept, _ := old.tick()
 	archiver.stop()
@@ -111,7 +112,7 @@ func TestAPromotionWithoutProofNeedsTheOperatorsWord(t *testing.T) {
 }
 
 func TestAPromotionThatWasBegunWithoutTheArchiveProvesNothingWithIt(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 1)
 	s := newSite(t)
 	s.follow(dir).end(syscall.SIGKILL)
@@ -123,7 +124,7 @@ func TestAPromotionThatWasBegunWithoutTheArchiveProvesNothingWithIt(t *testing.T
 }
 
 func TestADrillIsNoProofForALaterPromotion(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 1)
 	s := newSite(t)
 	s.follow(dir)
@@ -138,7 +139,7 @@ func TestADrillIsNoProofForALaterPromotion(t *testing.T) {
 }
 
 func TestAHalfOpenStandbyNeedsProofOrTheOperatorsWord(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 1)
 	s := newSite(t)
 	s.follow(dir).end(syscall.SIGKILL)
@@ -158,7 +159,7 @@ func TestAHalfOpenStandbyNeedsProofOrTheOperatorsWord(t *testing.T) {
 }
 
 func TestAPromotionWithProofCanBeRepeatedAfterRetire(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 1)
 	s := newSite(t)
 	s.follow(dir).end(syscall.SIGKILL)

@@ -91,11 +91,7 @@ func (r *rig) must(err error) {
 
 func (r *rig) until(what string, done func() bool) {
 	r.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			r.Fatalf("waited in vain until %s", what)
-		}
-	}
+	testcluster.AwaitWithin(r.T, time.Minute, what, done)
 }
 
 func (r *rig) connect() *catena.Client {

@@ -124,11 +124,7 @@ func (s *site) read(from catena.Start, options *catena.FeedOptions) (all []caten
 
 func (s *site) eventually(what string, done func() bool) {
 	s.t.Helper()
-	for began := time.Now(); !done(); time.Sleep(20 * time.Millisecond) {
-		if time.Since(began) > patience {
-			s.t.Fatal("it never happens that", what)
-		}
-	}
+	testcluster.AwaitWithin(s.t, patience, what, done)
 }
 
 // market has writers who trade in some realms, and knows every trade that was applied.

@@ -84,11 +84,7 @@ func (r *rig) get(p *testcluster.Process, path string) (string, error) {
 
 func (r *rig) await(what string, done func() bool) {
 	r.Helper()
-	for ; !done(); time.Sleep(20 * time.Millisecond) {
-		if r.ctx.Err() != nil {
-			r.Fatalf("gave up waiting until %s", what)
-		}
-	}
+	testcluster.Await(r.ctx, r.T, what, done)
 }
 
 // run returns the output of a command that must succeed.
