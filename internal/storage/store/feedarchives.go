@@ -87,8 +87,12 @@ func (s *Shard) NoteArchived(news changes.Slot) { s.db.Load().tail.Hear(news) }
 func (s *Shard) Backlog() (_ changes.ArchiveID, behind bool) {
 	m := &s.applied
 	archive, behind := m.feed.Backlog(int64(m.time))
-	// No archive's command comes to a shard that has given all its ranges away.
-	return archive, behind && len(s.ownersIn(m).RangesOf(s.id, cluster.AllHashes)) > 0
+	if !behind {
+		return "", false
+	}
+	// No archive's command comes to a shard that has given all its ranges away. A node knows the founders only once it has a map.
+	owners := s.ownersIn(m)
+	return archive, owners.Founders > 0 && len(owners.RangesOf(s.id, cluster.AllHashes)) > 0
 }
 
 // shortage is the error of a write that a full disk turns away.

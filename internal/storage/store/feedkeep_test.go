@@ -128,3 +128,17 @@ func TestALateOrRepeatedChangeOfTheFeedDoesNothing(t *testing.T) {
 		t.Errorf("the settings are %+v", r.applied.feed.Settings)
 	}
 }
+
+func TestAShardTellsOfABacklogOnlyOnceItKnowsItsRanges(t *testing.T) {
+	r := feedReplica(t)
+	r.NoteArchived(changes.Slot{Archive: "slow", Time: r.clock.Wall.UnixMilli() - 1000})
+	r.idleFor(time.Minute)
+	r.write(put("k", nil))
+	if archive, behind := r.Backlog(); !behind || archive != "slow" {
+		t.Errorf("the backlog is for %v (%v)", archive, behind)
+	}
+	r.env.shards.Store(0)
+	if _, behind := r.Backlog(); behind {
+		t.Error("it tells of one without a map")
+	}
+}
