@@ -168,6 +168,8 @@ type Shard struct {
 	RecoversWithout []cluster.NodeName `json:"recovers_without,omitempty"`
 	// Unsure is set while a rebuilt service cannot tell which chain was the last. It may be among the absent nodes.
 	Unsure bool `json:"unsure,omitempty"`
+	// Lapsed says that an operator's word has lapsed, since what it was given for is out of reach.
+	Lapsed bool `json:"lapsed,omitempty"`
 	// KeptBy lists the nodes that keep a copy with writes which the chain lacks.
 	KeptBy []cluster.NodeName `json:"kept_by,omitempty"`
 	// TooOld lists those among them whose copies are too old to tell. The chain may have all their writes.

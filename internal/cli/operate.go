@@ -102,16 +102,6 @@ func (c *destroyedCommand) Run(ctx context.Context) error {
 	return c.withAdmin(func(operator *admin.Client) error { return operator.DeclareDestroyed(ctx, c.Node) })
 }
 
-type acceptLossCommand struct {
-	Shard cluster.ShardID `arg:"" help:"The shard's number."`
-
-	clusterFlags `embed:""`
-}
-
-func (c *acceptLossCommand) Run(ctx context.Context) error {
-	return c.withAdmin(func(operator *admin.Client) error { return operator.AcceptLoss(ctx, c.Shard) })
-}
-
 type replaceMemberCommand struct {
 	Old string `arg:"" help:"Address of the member that is gone for good."`
 	New string `arg:"" help:"Address of the new member, already running with an empty folder."`

@@ -8,6 +8,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/shell"
 )
 
 type recoverCommand struct {
@@ -65,6 +66,38 @@ func offered(shard *admin.Shard, node cluster.NodeName) bool {
 // heldUp leaves out a chain that has gone on, and only keeps the node's place.
 func heldUp(shard *admin.Shard, node cluster.NodeName) bool {
 	return shard.Sealed || !shard.Available && slices.ContainsFunc(shard.Members, func(m admin.Member) bool { return m.Node == node })
+}
+
+type acceptLossCommand struct {
+	Shard cluster.ShardID `arg:"" help:"The shard's number."`
+
+	clusterFlags `embed:""`
+}
+
+func (c *acceptLossCommand) Run(ctx context.Context) error {
+	return c.withAdmin(func(operator *admin.Client) error {
+		if err := operator.AcceptLoss(ctx, c.Shard); err != nil {
+			return err
+		}
+		return c.outcome(watch(ctx, operator, c.Timeout, func(s *admin.Status) bool {
+			return int(c.Shard) < len(s.Shards) && (s.Shards[c.Shard].Open || s.Shards[c.Shard].Lapsed)
+		}))
+	})
+}
+
+// outcome returns nil only if the shard has opened, since the word can lapse until then.
+func (c *acceptLossCommand) outcome(s *admin.Status) error {
+	if s == nil || int(c.Shard) >= len(s.Shards) {
+		return fmt.Errorf("the command was taken, but the status is not to be had; run `catena status` to see whether shard %d has opened", c.Shard)
+	}
+	switch shard := s.Shards[c.Shard]; {
+	case shard.Open:
+		return nil
+	case shard.Lapsed:
+		return fmt.Errorf("the command has lapsed, and shard %d waits again: %s", c.Shard, shell.Printable(shard.Problem))
+	default:
+		return fmt.Errorf("the command was taken, but shard %d has not opened yet: %s. `catena wait` waits for it", c.Shard, shell.Printable(shard.Problem))
+	}
 }
 
 type discardCommand struct {

@@ -125,7 +125,7 @@ func decideCall(p *plan.Planner, path string, r admin.Request) (*plan.Change, er
 		return decideWord(p, path, r)
 	}
 	change, err := p.Following(r.Follows, func() (*plan.Change, error) { return decideWord(p, path, r) })
-	if errors.Is(err, plan.ErrOvertaken) {
+	if errors.Is(err, plan.ErrOvertaken) || errors.Is(err, plan.ErrReportsDue) {
 		err = admin.Overtaken(err)
 	}
 	return change, err

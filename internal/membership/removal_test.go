@@ -21,6 +21,8 @@ func (*memory) StoreAddresses(cluster.Addresses) error { return nil }
 func (*memory) StoreRacks(int) error                   { return nil }
 func (*memory) Count() int                             { return 0 }
 func (*memory) StoreCount(int) error                   { return nil }
+func (*memory) Layout() cluster.Layout                 { return 0 }
+func (*memory) StoreLayout(cluster.Layout) error       { return nil }
 func (*memory) Origins() cluster.Origins               { return nil }
 func (*memory) Joined() cluster.Generation             { return 0 }
 

@@ -101,6 +101,7 @@ func (s *service) describe(leading bool, members ...admin.ServiceMember) *admin.
 		e := planner.Explain(shard.ID)
 		shard.Available, shard.Whole, shard.Problem, shard.WaitsFor = e.Available, e.Whole, e.Problem, e.WaitsFor
 		shard.RecoversWithout, shard.Unsure, shard.KeptBy, shard.TooOld = e.RecoversWithout, e.Unsure, e.KeptBy, e.TooOld
+		shard.Lapsed = e.Lapsed
 		shard.Access, shard.Benched = planner.Access(shard.ID), planner.Benched(shard.ID)
 		shard.Archive, shard.Backlog = planner.Backlog(shard.ID)
 		shard.Crowded, shard.OneRack, shard.NeedsRack = e.Crowded, e.OneRack, e.NeedsRack

@@ -28,11 +28,11 @@ type Registration struct {
 	Since MapVersion
 	// Recalled is from that map. It is sent only to a service that turns the node away.
 	Recalled []Recollection `json:",omitempty"`
-	// Firsthand needs level 2. It comes with Recalled, and whenever the map is from a peer.
+	// Firsthand comes with Recalled, and whenever the map is from a peer.
 	Firsthand *Firsthand `json:",omitempty"`
 	Memos     []Memo
-	// Closed lists the shards that a halted service of that generation has closed on this run, which it does only at level 2.
-	Closed []ShardID `json:",omitempty"`
+	// Layout is that of the last map that the folder had before this run.
+	Layout Layout `json:",omitzero"`
 	// AsideFiles are those that the folder has.
 	AsideFiles []AsideFile `json:",omitempty"`
 	// ShardCounts is set if the binding has no settings.

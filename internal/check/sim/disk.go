@@ -17,6 +17,7 @@ type disk struct {
 	memos    []cluster.Memo
 	racks    int
 	count    int
+	layout   cluster.Layout
 	origins  cluster.Origins
 	removals cluster.Removals
 	copies   []*shardCopy

@@ -94,7 +94,9 @@ type process struct {
 	measured *cluster.Disk
 
 	// memos include those that are not yet synced.
-	memos       []cluster.Memo
+	memos []cluster.Memo
+	// firstLayout is the one that the folder had when the run began.
+	firstLayout cluster.Layout
 	unsynced    []logWrite
 	synced      chain.Ticket
 	syncStarted time.Duration
@@ -135,7 +137,7 @@ func (w *world) start(n *node) {
 	w.runs++
 	run := cluster.RunID(w.random.Uint32N(256))<<32 | cluster.RunID(w.runs)
 	p := &process{world: w, node: n, peer: cluster.Peer{Node: n.name, Run: run}, measured: roomyDisk, lastArrival: map[*process]time.Duration{}}
-	p.configs = map[cluster.ShardID]*cluster.Config{}
+	p.configs, p.firstLayout = map[cluster.ShardID]*cluster.Config{}, n.disk.layout
 	n.latest, n.disk.runs = p, append(n.disk.runs, run)
 	// A program refuses a folder of a level that it does not know, and the operator replaces it.
 	n.program = max(n.program, n.disk.levels.Pinned)

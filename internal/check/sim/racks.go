@@ -37,6 +37,7 @@ func (w *world) checkRacks(s *shard, c *cluster.Config) {
 // rememberMap is left out of drills, whose service never loses its state.
 func (d *disk) rememberMap(m *cluster.Map) {
 	d.racks, d.count = cluster.CountRacks(maps.Values(m.Nodes), d.racks), m.Count()
+	d.layout = m.Layout()
 	d.removals, _ = d.removals.After(m)
 }
 

@@ -169,27 +169,9 @@ func (w *world) operate() {
 			// No node has anything that the older state lacks. The operator starts afresh all the same.
 			w.loseState(false)
 			w.elect()
-		case !w.stateLost:
-			w.openUnheardShards()
 		}
 	}
 	loop()
-}
-
-// openUnheardShards accepts the loss of each added shard that has never opened, and whose chain is in no folder. To
-// a rebuilt service it looks like one that has lost every disk. No other shard gets that word within the contract.
-func (w *world) openUnheardShards() {
-	for _, s := range w.shards[w.cluster.Shards:] {
-		if len(s.everOpened) > 0 || s.config.Recovery == nil {
-			continue
-		}
-		w.order(func(p *plan.Planner) (*plan.Change, error) {
-			if r := w.service.state.Shard(s.id); len(s.everOpened) > 0 || r == nil || !r.Unsure || r.Evidence.Epoch > 0 {
-				return nil, nil
-			}
-			return unlessRefused(p.AcceptLoss(s.id)), nil
-		})
-	}
 }
 
 // rebuild gives the operator's order, with the truth about the nodes that have not reported.

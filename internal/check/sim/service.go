@@ -303,7 +303,7 @@ func (p *process) registration() cluster.Registration {
 	return cluster.Registration{
 		Peer: p.peer, Address: p.node.host + ":" + string(p.node.name), Rack: p.node.rack, Host: p.node.host, Runs: slices.Clone(p.node.disk.runs),
 		Binding: p.node.disk.binding, Since: p.version, Memos: p.currentMemos(), Racks: p.node.disk.racks, Count: p.node.disk.count,
-		Origins: p.node.disk.origins, Joined: p.node.disk.joined, Removals: p.node.disk.removals,
+		Layout: p.firstLayout, Origins: p.node.disk.origins, Joined: p.node.disk.joined, Removals: p.node.disk.removals,
 		AsideFiles: p.node.disk.asideFiles, Recalled: slices.Clone(p.recalled), Knows: p.knows, Levels: p.node.disk.levels,
 	}
 }

@@ -66,8 +66,10 @@ type Agent struct {
 	silence atomic.Int64
 	trial   trial
 	newMap  wake.Flag
-	workers sync.WaitGroup
-	fail    context.CancelCauseFunc
+	// layoutDue is raised with each map that may have another cluster.Layout.
+	layoutDue wake.Flag
+	workers   sync.WaitGroup
+	fail      context.CancelCauseFunc
 
 	// firsthand is the last map that came from a leader, and not from a peer.
 	firsthand atomic.Pointer[cluster.Map]
@@ -113,9 +115,13 @@ const firstHeartbeat = 100 * time.Millisecond
 // New returns an agent that does nothing until Run is called.
 func New(o Options) *Agent {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
+	if o.Memory != nil {
+		// The first map of this run may be of a service on older folders, and a later leader must still hear what the folder had.
+		o.Registration.Layout = o.Memory.Layout()
+	}
 	a := &Agent{
 		rosters: rosters{own: feed.Roster{Members: o.Addresses}},
-		options: o, trial: trial{due: wake.New()}, newMap: wake.New(), links: map[string]*link{}, heartbeat: firstHeartbeat,
+		options: o, trial: trial{due: wake.New()}, newMap: wake.New(), layoutDue: wake.New(), links: map[string]*link{}, heartbeat: firstHeartbeat,
 		reports: map[cluster.ShardID]cluster.Report{}, unsent: map[cluster.ShardID]struct{}{},
 	}
 	a.binding.Store(&o.Binding)
@@ -137,6 +143,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 	if a.options.Memory != nil {
 		a.workers.Go(func() { a.remember(running) })
+		a.workers.Go(func() { a.rememberLayout(running) })
 	}
 	a.workers.Go(func() { a.exchangeMaps(running) })
 	a.deliverMaps(running)
@@ -164,7 +171,9 @@ func (a *Agent) deliverMaps(ctx context.Context) {
 		m, d := a.mirror.since(delivered)
 		newer := m != nil && m.Version > delivered
 		if newer {
-			delivered, changed = m.Version, d.Shards
+			if delivered, changed = m.Version, d.Shards; m.Count() > 0 {
+				a.layoutDue.Raise()
+			}
 		}
 		if view, changed := early.merge(m, changed, previews); view != nil && (newer || len(previews)+len(closing) > 0) {
 			a.act(view, a.withClosures(view, changed, closing))

@@ -161,7 +161,6 @@ func (a *Agent) registration() cluster.Registration {
 		r.Racks, r.Count = memory.Racks(), memory.Count()
 		r.Removals, r.Origins, r.Joined = memory.Removals(), memory.Origins(), memory.Joined()
 	}
-	r.Closed = a.closures.since(r.Binding.Generation)
 	r.Knows, r.Levels = release.Highest, a.levels()
 	if m := a.Map(); m != nil {
 		r.Since = m.Version
@@ -169,7 +168,7 @@ func (a *Agent) registration() cluster.Registration {
 		if a.leader.foreign || a.refusal != "" {
 			r.Recalled = m.Recall()
 		}
-		if own := a.firsthand.Load(); own != nil && r.Levels.InForce >= release.Level2 && (own != m || r.Recalled != nil) {
+		if own := a.firsthand.Load(); own != nil && (own != m || r.Recalled != nil) {
 			r.Firsthand = own.Firsthand()
 		}
 	}

@@ -10,16 +10,6 @@ type closures struct {
 	due []cluster.ShardID
 }
 
-// since returns the shards that were closed in that generation or later, in no order.
-func (c *closures) since(generation cluster.Generation) (shards []cluster.ShardID) {
-	for id, in := range c.in {
-		if in >= generation {
-			shards = append(shards, id)
-		}
-	}
-	return shards
-}
-
 func (a *Agent) closeLocked(shards []cluster.ShardID, generation cluster.Generation) {
 	c := &a.closures
 	if c.in == nil {

@@ -15,6 +15,8 @@ type Memory interface {
 	StoreRacks(int) error
 	Count() int
 	StoreCount(int) error
+	Layout() cluster.Layout
+	StoreLayout(cluster.Layout) error
 	Removals() cluster.Removals
 	StoreRemovals(cluster.Removals) error
 	Addresses() cluster.Addresses
@@ -38,6 +40,26 @@ func (a *Agent) remember(ctx context.Context) {
 			continue
 		}
 		stored = m
+	}
+}
+
+// rememberLayout does not wait for the next round of remember, since a whole move can take less.
+func (a *Agent) rememberLayout(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-a.layoutDue:
+		}
+		layout := a.Map().Layout()
+		if layout == a.options.Memory.Layout() {
+			continue
+		}
+		if err := a.options.Memory.StoreLayout(layout); err != nil {
+			a.options.Logger.Warn("the places of the cluster's ranges are not stored yet", "error", err)
+			sleep.For(ctx, rememberEvery)
+			a.layoutDue.Raise()
+		}
 	}
 }
 

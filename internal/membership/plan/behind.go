@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"example.com/catena/internal/base/cluster"
 )
@@ -97,61 +96,6 @@ func (p *Planner) firstChange() *Change {
 	// A change with no clock would raise the map's version.
 	p.clock, p.clockDue = max(p.clock, 1), true
 	return p.change()
-}
-
-// Restarted is Begin for a service whose members have all been stopped, and so may be on older folders.
-func (p *Planner) Restarted() *Change {
-	if p.sync(); p.behind != "" {
-		return nil
-	}
-	for _, s := range p.shards {
-		if !s.record.Unconfirmed {
-			p.edit(s, func(r *ShardRecord) { r.Unconfirmed = true })
-		}
-	}
-	return p.firstChange()
-}
-
-// confirm trusts the record once every member has registered with its disk. If all have kept running, one would have known
-// of any later epoch. If none has, the recovery takes epochs of its own anyway, but a shard that has never opened needs no recovery.
-func (p *Planner) confirm(s *shard) {
-	if !s.record.Unconfirmed {
-		return
-	}
-	members, running := slices.Concat(s.record.Config.Members, s.record.LastOpen), 0
-	for _, m := range members {
-		switch n := p.node(m.Node); {
-		case n.session == 0 || !n.hasDisk(m.Run):
-			return
-		case n.Peer == m.Peer:
-			running++
-		}
-	}
-	if running == 0 && s.record.lastOpen() != nil || running > 0 && running == len(members) {
-		p.edit(s, func(r *ShardRecord) { r.Unconfirmed = false })
-	}
-}
-
-// stepAside moves a new chain that is Unconfirmed to epochs and versions of its own, unless a forced recovery has.
-// The members' runs are random, and no run takes the orders of two such services.
-func (r *ShardRecord) stepAside(before *cluster.Config) {
-	if r.Unconfirmed = false; r.forced() {
-		return
-	}
-	r.Config.Epoch += cluster.Epoch(sumMembers(r.Config.Members) % epochScatter)
-	r.beginEra()
-	// A node that ran in the epochs in between may hear of this one from a peer, and then has no memo to halt the service with.
-	if r.Rifts.until() > before.Epoch {
-		r.Rifts = slices.Clone(r.Rifts)
-		r.Rifts[len(r.Rifts)-1].Until = r.Config.Epoch
-		return
-	}
-	// The openings of the epochs that never opened may be on the history, and so must not lie in the rift.
-	end := cluster.Position{Epoch: before.Epoch + 1}
-	if recovery := before.Recovery; recovery != nil && recovery.Assembly != nil {
-		end = later(recovery.Assembly.End, cluster.Position{Epoch: r.Config.Follows + 1})
-	}
-	r.Rifts, r.Passed = r.Rifts.after(ending{end: end}, r.Config.Epoch), nil
 }
 
 // halt returns the change that records the service as behind, and its forks, unless that has been

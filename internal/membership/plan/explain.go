@@ -31,6 +31,8 @@ type Explanation struct {
 	RecoversWithout []cluster.NodeName `json:"recovers_without,omitempty"`
 	// Unsure is set if those nodes may hold a later chain than any that has reported.
 	Unsure bool `json:"unsure,omitempty"`
+	// Lapsed is set if an operator's word has lapsed, and what it was given for is still out of reach.
+	Lapsed bool `json:"lapsed,omitempty"`
 	// KeptBy lists the nodes that keep a copy or a file under an alarm.
 	KeptBy []cluster.NodeName `json:"kept_by,omitempty"`
 	// TooOld lists those among them whose writes the chain may have after all.

@@ -20,6 +20,8 @@ type folder struct {
 	taken cluster.Epoch
 	// since is when the node registered with it.
 	since time.Duration
+	// memoless is set for a copy that took part in a chain and has no memo, as release 0.2.0 leaves it, until that needs no alarm.
+	memoless bool
 }
 
 func (f folder) stale() bool { return f.session != f.of.session }
@@ -33,6 +35,7 @@ func (p *Planner) noteFolder(n *node, memos []cluster.Memo) {
 			continue
 		}
 		f, s := folder{of: n, session: n.session, taken: m.Taken, since: p.now}, p.shards[m.Shard]
+		f.memoless = m.Taken > 0 && m.Epoch == 0 && m.Sealed == 0
 		s.folders = append(slices.DeleteFunc(s.folders, folder.stale), f)
 	}
 }
@@ -63,7 +66,6 @@ func (s *shard) knownCopies() (copies []folder) {
 
 // doubtFolders compares the nodes' folders with the record. It makes each node late whose copy is older than the last rift, and has not been looked at.
 func (p *Planner) doubtFolders(s *shard) {
-	p.confirm(s)
 	r := s.record
 	if len(r.Rifts) == 0 {
 		return

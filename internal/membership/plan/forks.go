@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 )
 
 // A shard that is resumed from folders may be on older copies, along with the service. The nodes that were away then may
@@ -24,9 +23,6 @@ func (Fork) Unwrap() error { return ErrBehind }
 
 // noteResumed records that no running member has vouched for the history of s, and which nodes have had no say.
 func (p *Planner) noteResumed(s *shard) {
-	if p.state.Level() < release.Level2 {
-		return
-	}
 	p.edit(s, func(r *ShardRecord) { r.Resumed = p.synced })
 	if p.resumed == p.synced {
 		return
@@ -42,32 +38,12 @@ func (p *Planner) noteResumed(s *shard) {
 
 // missedBy returns the NodeRecord.Missed of a node. One that the service has never heard of has missed everything.
 func (s *State) missedBy(name cluster.NodeName) cluster.MapVersion {
-	if s.Level() < release.Level2 {
-		return 0
-	}
 	return cmp.Or(s.nodes.get(name), &NodeRecord{Missed: 1}).Missed
 }
 
 // resumedWithout takes a NodeRecord.Missed.
 func (r *ShardRecord) resumedWithout(missed cluster.MapVersion) bool {
 	return missed > 0 && r.Resumed >= missed
-}
-
-// recallClosures is for a rebuild. The members may have forgotten when the closed chains were resumed, so every absent node may have missed that.
-func recallClosures(rebuild *Change, callers []caller) {
-	closed := false
-	for _, c := range callers {
-		for _, id := range c.Closed {
-			if int(id) < len(rebuild.Shards) {
-				rebuild.Shards[id].Resumed, closed = 1, true
-			}
-		}
-	}
-	for _, n := range rebuild.Nodes {
-		if closed && n.Run == 0 {
-			n.Missed = 1
-		}
-	}
 }
 
 // refuseBehind returns the refusal of a halted service.

@@ -44,7 +44,7 @@ func (p *Planner) checkLate(s *shard) {
 		case rift == nil && alarm == nil:
 			p.edit(s, func(r *ShardRecord) { r.pass(n.Peer) })
 		case rift == nil || alarm != nil && alarm.Write == write:
-		case s.gaveUp(holdings) || !s.missedByAssembly(n, write):
+		case !s.missedByAssembly(n, write):
 			p.edit(s, func(r *ShardRecord) { r.raise(leftOutAlarm(n.Peer, write, rift)) })
 		case n.usable():
 			p.seal(s)

@@ -85,7 +85,7 @@ func (p *Planner) adopt(r *NodeRecord) {
 	if n.record.Destroyed && !r.Destroyed {
 		p.touchReported(n)
 	}
-	n.record = *r
+	n.record, p.restart.reviewed = *r, false
 	if r.Removed && r.Run == n.Run {
 		n.session = 0
 	}
@@ -206,6 +206,7 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 	n.session++
 	n.listedCopies, n.presence = false, cluster.OutOfReach
 	p.noteFolder(n, r.Memos)
+	p.restart.reviewed = false
 	p.detector.Register(n.health, n.Run, n.Rack)
 	p.enrol(n)
 	p.save(n)

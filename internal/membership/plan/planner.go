@@ -41,6 +41,7 @@ type Planner struct {
 	forked map[cluster.ShardID]bool
 	// resumed is the version at which noteResumed last went through the nodes.
 	resumed cluster.MapVersion
+	restart restart
 	// removals has the newest that any caller of each cluster has shown.
 	removals map[cluster.ID]cluster.Removals
 
@@ -156,7 +157,7 @@ func (p *Planner) sync() {
 		p.touch(s)
 	}
 	p.changed = p.changed[:0]
-	p.keepUntraced()
+	p.reviewRestart()
 	p.surveyRacks()
 }
 
@@ -191,6 +192,8 @@ func (p *Planner) decide(s *shard) {
 	if len(s.home) == 0 {
 		return
 	}
+	p.confirm(s)
+	p.keepUntraced(s)
 	p.doubtFolders(s)
 	p.checkLate(s)
 	p.noteAlarms(s)

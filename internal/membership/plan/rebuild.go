@@ -142,7 +142,6 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 	for _, name := range absent {
 		change.Nodes = append(change.Nodes, &NodeRecord{
 			Node: cluster.Node{Name: name, State: cluster.NodeDown}, MayBeRack: hadRule, Destroyed: slices.Contains(a.Destroyed, name),
-			Missed: p.state.missedBy(name),
 		})
 	}
 	change.Nodes = withRemovals(change.Nodes, p.removals[binding.Cluster].Runs)
@@ -156,12 +155,8 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 		// The service has forgotten which shards were in doubt.
 		r.doubtRanges()
 		r.recall(callers)
-		if old := p.state.Shard(id); old != nil {
-			r.Resumed = old.Resumed
-		}
 		change.Shards = append(change.Shards, r)
 	}
-	recallClosures(change, callers)
 	return change, nil
 }
 

@@ -20,7 +20,7 @@ type NodeRecord struct {
 	// Destroyed is an operator's word that the disk is gone. It lasts until the
 	// node registers, and so can speak for itself.
 	Destroyed bool `json:"destroyed,omitempty"`
-	// Unjudged is only kept, until the node registers, for a leader of release 0.5.0. It has that raise the alarms of keepUntraced.
+	// Unjudged is only kept, until the node registers, for a leader of release 0.5.0. It has that raise the alarms for copies of older releases.
 	Unjudged bool `json:"unjudged,omitempty"`
 	// Removed marks the remains of a retired node, which tell old maps to forget
 	// it and keep its folder from joining again.
@@ -75,7 +75,7 @@ type ShardRecord struct {
 	// Evidence is gathered under seals, and when a head is lost.
 	Evidence Evidence `json:"evidence,omitzero"`
 	// AcceptLoss lets a recovery make do with what is left, and Without lists the nodes that an operator lets
-	// it do without. Each word stands until an epoch opens, or a recovery falls short of Reach.
+	// it do without. Each word stands until an epoch opens, or a recovery would lack the entry Reach.
 	AcceptLoss bool               `json:"accept_loss,omitempty"`
 	Without    []cluster.NodeName `json:"without,omitempty"`
 	Reach      cluster.Position   `json:"reach,omitzero"`

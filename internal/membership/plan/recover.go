@@ -239,6 +239,8 @@ type tally struct {
 	// report or by an operator's word. excuses is set if one is only by RecoverWithout.
 	silent  []*node
 	excuses bool
+	// outsiders are added to silent, although they are members of other chains only. See restart.go.
+	outsiders []*node
 	// unreported lists all that were asked and have not answered, and expected
 	// those among them that are in a state to.
 	unreported, expected []*node
@@ -259,7 +261,6 @@ func (p *Planner) tally(s *shard) *tally {
 			} else if i >= 0 {
 				t.silent = append(t.silent, n)
 			}
-		case s.gaveUp(holdings):
 		default:
 			c := s.pieceOf(n, holdings)
 			if i >= 0 && c.sound() && n.hasDisk(r.LastOpen[i].Run) && !r.Unsure {
@@ -273,6 +274,8 @@ func (p *Planner) tally(s *shard) *tally {
 	}
 	if r.Unsure {
 		p.weighUnsure(s, t)
+	} else if !t.survivor {
+		t.awaitOtherChains(r, p.restart.unheard)
 	}
 	t.best = r.farthest(t.sources)
 	destroyed := !t.survivor && slices.ContainsFunc(p.nodesOf(r.LastOpen), (*node).gone)

@@ -41,8 +41,7 @@ func (p *Planner) rivals(s *shard, t *tally) (nodes []*node) {
 // soleHistory reports whether a copy of that epoch has reported, and nothing shows a history besides its own.
 func (p *Planner) soleHistory(s *shard, epoch cluster.Epoch) bool {
 	t := p.tally(s)
-	// An accepted loss hides the copies of a history that was given up.
-	if len(t.pieces) == 0 || s.record.AcceptLoss {
+	if len(t.pieces) == 0 {
 		return false
 	}
 	ours := highest(t.pieces)

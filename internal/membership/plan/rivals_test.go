@@ -105,47 +105,21 @@ func TestAPeersMapDoesNotChangeWhichHistoryANodeCountsFor(t *testing.T) {
 	w.want(slices.Equal(w.planner.NeedsRebuild().Closed, []cluster.ShardID{0}), "the status does not list the shard")
 }
 
-func TestEmptiedMembersReopenNoClosedChainWhileNodesAreStopped(t *testing.T) {
-	for _, closed := range [][]cluster.ShardID{{0}, nil} {
-		w, old, moved, _ := forkedWorld(t)
-		w.kill(moved...)
-		old[0].Closed = closed
-		w.loseService()
-		w.rebuild(Attestation{Nodes: 6, Stopped: []cluster.NodeName{moved[0].Node, moved[1].Node, moved[2].Node}})
-		w.run(20 * time.Second)
-		w.want(w.config(0).Open == (closed == nil), "with %v closed, the shard is open: %v", closed, w.config(0).Open)
-	}
+func TestEmptiedMembersWaitForEveryStoppedNode(t *testing.T) {
+	w, _, moved, _ := forkedWorld(t)
+	w.kill(moved...)
+	w.loseService()
+	stopped := []cluster.NodeName{moved[0].Node, moved[1].Node, moved[2].Node}
+	w.rebuild(Attestation{Nodes: 6, Stopped: stopped})
+	w.run(20 * time.Second)
+	w.want(!w.config(0).Open, "the older history serves while the other is stopped")
+	w.want(slices.Equal(w.planner.Explain(0).RecoversWithout, slices.Sorted(slices.Values(stopped))), "no way on is offered: %+v", w.planner.Explain(0))
 }
 
-func TestAnAcceptedLossNeverTurnsToTheHistoryThatWasGivenUp(t *testing.T) {
-	for _, chosenFail := range []bool{false, true} {
-		w, old, moved, _ := forkedWorld(t)
-		chosen := moved[0].copies[0].at(moved[0].copies[0].last())
-		w.haltBy(moved[0].Registration)
-		for _, m := range moved {
-			m.isolated = false
-		}
-		w.elect()
-		w.rebuild(Attestation{Nodes: 6})
-		w.run(time.Second)
-		w.kill(old...)
-		w.run(20 * time.Second)
-		w.commit(w.planner.AcceptLoss(0))
-		w.committed[0], w.tables[0] = chosen.Seq, moved[0].copies[0].table
-		if w.startAll(old...); chosenFail {
-			w.kill(moved...)
-			w.run(time.Minute)
-			w.want(!w.config(0).Open, "the shard serves while the chosen history is away")
-			continue
-		}
-		w.await(time.Minute, "the chosen history serves", func() bool { return w.config(0).Open && len(w.state.Shard(0).Alarms) == len(old) })
-		w.want(w.chain(0)[0].copies[0].table.Has(chosen), "the shard serves without %v", chosen)
-	}
-}
-
-func TestANewLeaderKeepsToTheChosenHistory(t *testing.T) {
-	w, old, moved, _ := forkedWorld(t)
-	chosen := moved[0].copies[0].at(moved[0].copies[0].last())
+// chooseMoved accepts the loss of the history with the higher epochs, under a leader that has not seen its nodes.
+func chooseMoved(t *testing.T) (w *world, old, moved []*machine, chosen cluster.Position) {
+	w, old, moved, _ = forkedWorld(t)
+	chosen = moved[0].copies[0].at(moved[0].copies[0].last())
 	w.haltBy(moved[0].Registration)
 	for _, m := range moved {
 		m.isolated = false
@@ -158,19 +132,47 @@ func TestANewLeaderKeepsToTheChosenHistory(t *testing.T) {
 		m.Memos[0], _ = m.Memos[0].After(w.config(0))
 	}
 	w.elect()
+	_, err := w.planner.AcceptLoss(0)
+	w.want(errors.Is(err, ErrReportsDue), "before any report, the word ends with %v", err)
 	w.run(20 * time.Second)
 	w.commit(w.planner.AcceptLoss(0))
 	w.committed[0], w.tables[0] = chosen.Seq, moved[0].copies[0].table
-	w.startAll(old...)
+	return w, old, moved, chosen
+}
+
+func TestAnAcceptedLossNeverTurnsToTheHistoryThatWasGivenUp(t *testing.T) {
+	for _, chosenFail := range []bool{false, true} {
+		w, old, moved, chosen := chooseMoved(t)
+		if w.startAll(old...); chosenFail {
+			w.kill(moved...)
+		}
+		w.elect()
+		w.run(time.Minute)
+		w.want(!w.config(0).Open && !w.state.Shard(0).AcceptLoss && w.planner.Explain(0).Lapsed, "the word has not lapsed: %+v", w.planner.Explain(0))
+
+		if w.kill(old...); chosenFail {
+			w.startAll(moved...)
+		}
+		w.run(20 * time.Second)
+		w.commit(w.planner.AcceptLoss(0))
+		w.await(time.Minute, "the shard serves", func() bool { return w.config(0).Open })
+		w.want(w.chain(0)[0].copies[0].table.Has(chosen), "the shard serves without %v", chosen)
+	}
+}
+
+func TestANewLeaderKeepsToTheChosenHistory(t *testing.T) {
+	w, old, _, chosen := chooseMoved(t)
+	w.elect()
 	w.await(time.Minute, "the shard serves", func() bool { return w.config(0).Open })
+	w.startAll(old...)
+	w.await(time.Minute, "the other history is kept", func() bool { return len(w.state.Shard(0).Alarms) == len(old) })
 	w.want(w.chain(0)[0].copies[0].table.Has(chosen), "the shard serves without %v", chosen)
 }
 
 func TestMembersThatGoBackAgainReopenNoClosedChain(t *testing.T) {
-	w, old, moved, _ := forkedWorld(t)
+	w, _, moved, _ := forkedWorld(t)
 	w.haltBy(moved[0].Registration)
 	w.kill(moved...)
-	old[0].Closed = []cluster.ShardID{0}
 	w.state.Shard(0).Resumed = 0
 	w.elect()
 	w.rebuild(Attestation{Nodes: 6, Stopped: []cluster.NodeName{moved[0].Node, moved[1].Node, moved[2].Node}})

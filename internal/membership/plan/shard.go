@@ -129,6 +129,9 @@ func (p *Planner) set(s *shard, r *ShardRecord) {
 		return
 	}
 	p.noteStep(s, r)
+	if r.Unconfirmed || s.record.Unconfirmed {
+		p.restart.reviewed = false
+	}
 	s.count(-1)
 	s.record, s.home, s.members = r, p.lookUp(r.Home), p.nodesOf(r.Config.Members)
 	s.count(+1)

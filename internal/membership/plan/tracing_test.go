@@ -20,7 +20,12 @@ func (w *world) upgradeFrom(release string, format int) []*machine {
 		record := *w.state.nodes.get(m.Node)
 		record.Release, m.Release = release, "new"
 		if change.Nodes = append(change.Nodes, &record); m.copies[0] != nil {
-			m.Memos = []cluster.Memo{{Held: true, Taken: m.copies[0].table.Newest()}}
+			var memo cluster.Memo
+			if release != "" {
+				memo = m.Memos[0]
+			}
+			memo.Held, memo.Taken = true, m.copies[0].table.Newest()
+			m.Memos = []cluster.Memo{memo}
 		}
 	}
 	w.commit(change, nil)
@@ -57,9 +62,33 @@ func TestACopyThatAnOldReleaseLeftOutIsKept(t *testing.T) {
 	}
 }
 
+func TestALeftOutCopyIsKeptAlthoughItsNodeHasSinceHadAnotherFolder(t *testing.T) {
+	w := newWorld(t, 6, 3, 1, Options{})
+	dark := w.chain(0)
+	w.kill(dark...)
+	w.run(time.Minute)
+	w.commit(w.planner.AcceptLoss(0))
+	w.awaitWrites(time.Minute)
+	running := w.upgradeFrom("", 2)
+	for _, m := range dark {
+		record := *w.state.nodes.get(m.Node)
+		record.Release = "0.5.0"
+		w.commit(&Change{Format: Format, Base: w.state.Version(), Nodes: []*NodeRecord{&record}}, nil)
+	}
+	w.elect()
+	w.startAll(running...)
+	w.awaitWrites(time.Minute)
+	w.startAll(dark...)
+	w.run(time.Minute)
+	for _, m := range dark {
+		w.want(slices.Contains(w.planner.Explain(0).KeptBy, m.Node) && m.copies[0] != nil, "%s does not keep its copy", m.Node)
+	}
+}
+
 func TestANodeThatOnlyMissedAnUpgradeRejoins(t *testing.T) {
 	for release, format := range map[string]int{"": 1, "0.4.0": 2} {
 		w := newWorld(t, 3, 3, 1, Options{})
+		w.rememberChain()
 		absent := w.chain(0)[0]
 		w.kill(absent)
 		// This entry never committed.

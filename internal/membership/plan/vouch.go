@@ -73,7 +73,7 @@ func (p *Planner) ranOn(s *shard, epoch cluster.Epoch, members []cluster.Member)
 // one that is now an older copy, which nothing in its folder shows.
 //
 // That makes the chain the last of its own history only. It may have gone on from older folders,
-// so all nodes that are present, or were away at that time, must show that they know of no other.
+// so all nodes, the stopped ones too, must show that they know of no other.
 func (p *Planner) vouch(s *shard) {
 	if !s.record.Unsure {
 		return
@@ -83,14 +83,7 @@ func (p *Planner) vouch(s *shard) {
 	}
 	chain := s.record.Evidence
 	due := func(n *node) bool {
-		switch {
-		case n.gone():
-			return false
-		case n.Run == 0:
-			// The operator has named it as stopped.
-			return s.record.resumedWithout(n.record.Missed)
-		}
-		return n.session == 0 || indexOf(chain.Members, n.Node) < 0 && s.claim(n, n.Peer).Holdings == nil
+		return !n.gone() && (n.session == 0 || indexOf(chain.Members, n.Node) < 0 && s.claim(n, n.Peer).Holdings == nil)
 	}
 	switch {
 	case chain.Epoch == 0 || s.record.Config.Follows != chain.Epoch || chain.Epoch.Generation() == p.state.binding.Generation:
@@ -130,9 +123,10 @@ func (p *Planner) weighUnsure(s *shard, t *tally) {
 	// The folders of release 0.2.0 have no memos, so a copy may be of a later chain than any
 	// that they name. A chain of this generation is known not to have opened.
 	if chain.Epoch == 0 || chain.Epoch < end.Epoch || chain.Epoch.Generation() == s.record.Config.Epoch.Generation() {
-		// An added shard has always had memos. If none knows of an opening, its history may rightly be empty.
+		// An added shard has always had memos. If none knows of an opening, it may rightly be empty. It then
+		// owns nothing, and a range that it was given all the same shows as lost.
 		unopened := int(s.id) >= p.settings.Shards && s.record.Config.Follows == 0
-		witnessed = end.Seq > 0 || witnessed && unopened
+		witnessed = end.Seq > 0 || unopened
 	}
 	if witnessed && len(p.rivals(s, t)) == 0 {
 		t.disks = sound

@@ -84,8 +84,9 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 			absent = append(absent, c.from)
 		}
 	}
-	if r := s.record; !r.hasWord() && t.best.tip.Compare(r.Reach) < 0 {
-		e.note("an operator's word has lapsed, since the entries up to %v that it was given for cannot be had", r.Reach)
+	if r := s.record; !r.hasWord() && !t.best.has(r.Reach) {
+		e.Lapsed = true
+		e.note("an operator's word has lapsed, since the entries up to %v that it was given for cannot be had, or are not of the history that it would go on from", r.Reach)
 	}
 	if p.explainRivals(s, t, e) {
 		return
@@ -98,7 +99,12 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 		e.note("collecting the last reports")
 		return
 	case tooFewReports:
-		e.note("the newest writes may be only on %s: start each again, or declare its disk destroyed", e.waitFor(t.silent...))
+		if members := t.silent[:len(t.silent)-len(t.outsiders)]; len(members) > 0 {
+			e.note("the newest writes may be only on %s: start each again, or declare its disk destroyed", e.waitFor(members...))
+		}
+		if len(t.outsiders) > 0 {
+			e.note("the membership service has restarted, and too few members of other chains have shown that its folders are the newest: start %s", e.waitFor(t.outsiders...))
+		}
 		e.RecoversWithout = namesOf(t.dispensable(s))
 		if o := t.shortfall(s.record, t.best, true); len(t.expected) == 0 && (o == rolledBack || o == gap) {
 			e.note("the nodes that are up lack some writes, so the only other way on is to accept the loss (`catena accept-loss %d`)", s.id)

@@ -1,67 +1,42 @@
 package plan
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
 )
 
-// An operator who lets a recovery go on has seen what it would go on from. So RecoverWithout and AcceptLoss
-// are bound to the most that could be assembled since they were given, and lapse if a recovery reaches less.
+// An operator who lets a recovery go on has seen what it would go on from. So RecoverWithout and AcceptLoss are bound to
+// the last entry that could be assembled since they were given. That entry names a history, and the word lapses if a recovery
+// would lack it, however high its own numbers are.
+
+// ErrReportsDue refuses a word that would be bound to less than is about to be within reach.
+var ErrReportsDue = errors.New("give the command again once they have reported, or show as down")
 
 func (r *ShardRecord) hasWord() bool { return r.AcceptLoss || len(r.Without) > 0 }
 
-// outreaches reports whether a word stands that was given for more than e.
-func (r *ShardRecord) outreaches(e ending) bool { return r.hasWord() && e.tip.Compare(r.Reach) < 0 }
-
-// gaveUp reports whether a copy's history leaves out the entry that a loss was accepted for. After a rebuild
-// that word may be a choice between two histories, and higher epochs must not overturn it.
-// It is one if it names the nodes of the other, or the copy lacks an epoch that has opened. Otherwise the entry may merely have been in flight.
-func (s *shard) gaveUp(h *cluster.Holdings) bool {
-	r := s.record
-	if !r.Unsure || !r.AcceptLoss || riftsIn(h.Table).around(r.Reach) == nil {
-		return false
-	}
-	return len(r.Without) > 0 || skips(h.Table, r.Reach.Epoch) && s.hasOpened(r.Reach.Epoch)
+// has reports whether an entry is part of e's history, as far as its table shows.
+func (e ending) has(entry cluster.Position) bool {
+	return entry.Seq == 0 || e.tip.Compare(entry) >= 0 && riftsIn(e.table).around(entry) == nil
 }
 
-// hasOpened asks the reports too, since a memo forgets that once its node has had a later seal.
-func (s *shard) hasOpened(e cluster.Epoch) bool {
-	for _, r := range s.reports {
-		if h := r.Holdings; h != nil && later(h.Committed, h.Database).Epoch == e {
-			return true
-		}
-	}
-	return slices.ContainsFunc(s.memos, func(m memo) bool { return m.Opened == e })
-}
-
-// otherHistory returns the nodes whose copies leave out the best that is up, if the shard has two histories.
-func (p *Planner) otherHistory(s *shard, t *tally) (names []cluster.NodeName) {
-	if !s.record.Unsure || len(p.rivals(s, t)) == 0 {
-		return nil
-	}
-	for _, c := range t.pieces {
-		if riftsIn(c.Table).around(t.best.tip) != nil && !c.from.usable() {
-			names = append(names, c.from.Node)
-		}
-	}
-	return names
-}
+// outreaches reports whether a word stands that was given for an entry which e lacks.
+func (r *ShardRecord) outreaches(e ending) bool { return r.hasWord() && !e.has(r.Reach) }
 
 func (r *ShardRecord) forgetWord() { r.AcceptLoss, r.Without = false, nil }
 
 // giveWord comes before a word is recorded. One that is added to another is bound as that is.
 func (r *ShardRecord) giveWord(reach cluster.Position) {
-	if r.hasWord() {
-		reach = later(reach, r.Reach)
+	if !r.hasWord() {
+		r.Reach = reach
 	}
-	r.Reach = reach
 }
 
 // bindWord holds a word to all that has been within reach since it was given.
 func (p *Planner) bindWord(s *shard, t *tally) {
-	if s.record.hasWord() && t.best.tip.Compare(s.record.Reach) > 0 {
+	if s.record.hasWord() && t.best.has(s.record.Reach) && t.best.tip.Compare(s.record.Reach) > 0 {
 		p.edit(s, func(r *ShardRecord) { r.Reach = t.best.tip })
 	}
 }
@@ -81,8 +56,7 @@ func (p *Planner) RecoverWithout(names []string) (*Change, error) {
 	}
 	needed := false
 	for _, n := range absent {
-		for _, id := range slices.Clone(n.shards) {
-			s := p.shards[id]
+		for _, s := range p.shards {
 			// The call is safe to repeat, also once the shard has gone on.
 			needed = needed || slices.Contains(s.record.Without, n.Node) || s.record.late(n.Node) && s.record.Config.Recovery == nil
 			if recovery := s.record.Config.Recovery; recovery == nil || recovery.Assembly != nil {
@@ -131,6 +105,13 @@ func (t *tally) dispensable(s *shard) []*node {
 	})
 }
 
+// due returns the nodes that were asked and may be about to report: those that can, and those of which a new leader knows nothing yet.
+func (t *tally) due() []*node {
+	return slices.DeleteFunc(slices.Clone(t.unreported), func(n *node) bool {
+		return !n.usable() && (n.session > 0 || n.health.State.Down())
+	})
+}
+
 // AcceptLoss lets a shard that cannot be recovered in full carry on from what
 // the reachable nodes hold. Acknowledged writes may be lost.
 func (p *Planner) AcceptLoss(id cluster.ShardID) (*Change, error) {
@@ -153,7 +134,6 @@ func (p *Planner) AcceptLoss(id cluster.ShardID) (*Change, error) {
 		return p.change(), nil
 	}
 	var reach cluster.Position
-	var givenUp []cluster.NodeName
 	if recovery := s.record.Config.Recovery; recovery != nil {
 		t, assembly := p.tally(s), recovery.Assembly
 		if assembly == nil {
@@ -162,12 +142,15 @@ func (p *Planner) AcceptLoss(id cluster.ShardID) (*Change, error) {
 		if assembly != nil {
 			return nil, fmt.Errorf("shard %d has no loss to accept: it is being recovered on node %q, and the status says what it waits for", id, assembly.Assembler.Node)
 		}
+		if due := t.due(); len(due) > 0 {
+			return nil, fmt.Errorf("shard %d has yet to hear what is left on %s: %w", id, joinNames(namesOf(due)), ErrReportsDue)
+		}
 		if len(p.rivalsUp(s, t)) > 0 {
 			return nil, fmt.Errorf("shard %d has two histories, which the status lists: first stop the nodes that have the one to give up", id)
 		}
-		reach, givenUp = t.best.tip, p.otherHistory(s, t)
+		reach = t.best.tip
 	}
-	p.edit(s, func(r *ShardRecord) { r.AcceptLoss, r.Without, r.Reach = true, givenUp, reach })
+	p.edit(s, func(r *ShardRecord) { r.AcceptLoss, r.Without, r.Reach = true, nil, reach })
 	p.seal(s)
 	return p.change(), nil
 }

@@ -30,9 +30,10 @@ type identity struct {
 	Levels release.Levels `json:"levels,omitzero"`
 	// Joined is the generation of the first binding.
 	Joined cluster.Generation `json:"joined,omitzero"`
-	// Racks is how many the cluster had in the last map, and Count is that map's.
+	// Racks is how many the cluster had in the last map, and Count and Layout are that map's.
 	Racks     int               `json:"racks,omitzero"`
 	Count     int               `json:"count,omitzero"`
+	Layout    cluster.Layout    `json:"layout,omitzero"`
 	Origins   cluster.Origins   `json:"origins,omitempty"`
 	Removals  cluster.Removals  `json:"removals,omitzero"`
 	Addresses cluster.Addresses `json:"addresses,omitempty"`

@@ -20,6 +20,14 @@ func (f *Folder) StoreCount(count int) error {
 	return f.change(func(id *identity) { id.Count = count })
 }
 
+// Layout returns what StoreLayout last stored, or zero.
+func (f *Folder) Layout() cluster.Layout { return f.stored.Load().Layout }
+
+// StoreLayout notes where the cluster's ranges are.
+func (f *Folder) StoreLayout(layout cluster.Layout) error {
+	return f.change(func(id *identity) { id.Layout = layout })
+}
+
 // Removed reports whether StoreRemoved was ever called.
 func (f *Folder) Removed() bool { return f.stored.Load().Removed }
 
