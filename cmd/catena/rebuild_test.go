@@ -231,7 +231,7 @@ func TestRebuildAfterEveryProcessMovesToANewAddress(t *testing.T) {
 	s.checkIntact()
 }
 
-func TestRebuildNamesTheShardsThatAStoppedNodeHolds(t *testing.T) {
+func TestRebuildWaitsForAStoppedNodeAlsoWhereChainsHaveKeptRunning(t *testing.T) {
 	s := newSite(t, 5)
 	s.pay(1)
 	before := s.status()

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 
 	"example.com/catena/internal/admin"
@@ -24,5 +25,20 @@ func TestARecoveryFailsWhileAShardStillWaitsForItsNodes(t *testing.T) {
 				t.Errorf("%s, without %s: %v", name, without, err)
 			}
 		}
+	}
+}
+
+func TestAcceptLossSucceedsOnlyOnceTheShardHasOpened(t *testing.T) {
+	c := &acceptLossCommand{Shard: 1}
+	for want, shard := range map[string]admin.Shard{"has lapsed": {Sealed: true, Lapsed: true}, "has not opened yet": {Sealed: true}} {
+		if err := c.outcome(&admin.Status{Shards: []admin.Shard{{Open: true}, shard}}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("for a shard that %s, the command ends with %v", want, err)
+		}
+	}
+	if c.outcome(nil) == nil {
+		t.Error("the command succeeds without a status")
+	}
+	if err := c.outcome(&admin.Status{Shards: []admin.Shard{{}, {Open: true}}}); err != nil {
+		t.Errorf("for an open shard, the command ends with %v", err)
 	}
 }

@@ -52,6 +52,21 @@ func TestANodeThatWasCalledDestroyedKeepsItsCopyOfAShardThatIsAddedAgain(t *test
 	}
 }
 
+func TestAnAddedShardThatIsInNoFolderOpensAfterARebuild(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	w.loseService()
+	w.machines[0].Count = 2
+	w.run(time.Second)
+	change, err := w.planner.Rebuild(Attestation{Nodes: 3}, 7)
+	w.want(err == nil && w.state.Apply(change) == nil, "the rebuild fails: %v", err)
+	w.committed, w.commitAt, w.tables = append(w.committed, 0), append(w.commitAt, 0), append(w.tables, nil)
+	for _, m := range w.machines {
+		m.Binding = w.state.Binding()
+	}
+	w.elect()
+	w.await(time.Minute, "both shards open", func() bool { return w.config(0).Open && w.config(1).Open })
+}
+
 // The node had made the shard's folder, and logged nothing of it, when the service was lost.
 func TestAReportFromBeforeAShardIsAddedCounts(t *testing.T) {
 	w := newWorld(t, 4, 4, 1, Options{})

@@ -17,7 +17,9 @@
 //     published, opens and counts as whole only with members in two racks.
 //   - A copy is dropped only while its chain is whole, or after Planner.Discard.
 //   - No recovery ends below what is proven to have committed, unless Planner.AcceptLoss
-//     stands. An operator's word stands only while all that it was given for can be had.
+//     stands. An operator's word stands only while the recovery has the entry that it was given for.
+//   - After a restart of the whole service, no shard goes on from folders alone until
+//     every chain has been heard, or an operator has ended the wait.
 //   - A copy from before a recovery that no running member vouched for joins no chain, and
 //     is not dropped, until its holdings show that none of its writes was left out.
 //   - Once a node has known more than the State, only Planner.Rebuild changes it.

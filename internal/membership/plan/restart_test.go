@@ -71,7 +71,7 @@ func TestAnOperatorEndsTheWaitForAnotherChain(t *testing.T) {
 	w.want(len(names) == len(theirs), "the status offers to go on without %v", names)
 	w.commit(w.planner.RecoverWithout(names))
 	w.await(time.Minute, "the shard opens", func() bool { return w.config(0).Open })
-	w.want(!w.config(1).Open && w.state.Shard(0).ForcedAt > 0, "the word covers too much, or leaves no mark")
+	w.want(!w.planner.Explain(1).Available && w.state.Shard(0).ForcedAt > 0, "the word covers too much, or leaves no mark")
 }
 
 func TestAResumedShardSurveysOnlyIfAFolderHasHadOtherRanges(t *testing.T) {
