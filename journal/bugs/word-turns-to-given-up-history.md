@@ -13,3 +13,5 @@
 **Cost.** If too few nodes are left for a chain, the operator must discard a given-up copy or add a node. No format has changed.
 
 **Test.** `TestAnAcceptedLossNeverTurnsToTheHistoryThatWasGivenUp`.
+
+**Since then** the choice could still turn after a change of leader, and [a simpler rule](../one-history-after-a-restart.md#a-word-names-a-history) has replaced this one.
