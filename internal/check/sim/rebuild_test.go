@@ -114,18 +114,21 @@ func TestRebuildSeesThroughAnErasedCopy(t *testing.T) {
 	})
 }
 
-func TestRebuildVouchesForAChainThatHasStayedUp(t *testing.T) {
+func TestRebuildVouchesForAChainThatHasStayedUpOnceAllNodesHaveReported(t *testing.T) {
 	play(t, 5, 3, func(s script) {
 		s.write()
 		s.runFor(time.Second)
-		for _, n := range s.nodes {
-			if !slices.Contains(s.members(), n) {
-				s.stop(n, true)
-			}
+		stopped := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(s.members(), n) })
+		for _, n := range stopped {
+			s.stop(n, true)
 		}
 		s.loseState(false)
 		s.elect()
 		s.rebuildFrom(3)
+		s.requireWaitFor(stopped...)
+		for _, n := range stopped {
+			s.start(n)
+		}
 		s.await("an open epoch", func() bool { return s.config.Open })
 		s.write()
 		s.require(s.counts[ProvenShards] == 1, "the memos proved nothing")

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/membership/feed"
 )
@@ -123,27 +122,20 @@ func TestAPeersMapOfAnotherClusterOrRebuildIsRefused(t *testing.T) {
 	}
 }
 
-type fixedLevels struct{ level release.Level }
-
-func (f fixedLevels) Levels() release.Levels         { return release.At(f.level) }
-func (fixedLevels) StoreLevels(release.Levels) error { return nil }
-
 func TestANodeWithAPeersMapRegistersWithWhatALeaderGaveIt(t *testing.T) {
 	b := cluster.Binding{Cluster: "c", Settings: cluster.Settings{Shards: 1}}
-	for level, want := range map[release.Level]cluster.Epoch{release.Level1: 0, release.Level2: 3} {
-		p, other := newPeer(t, "a", b), newPeer(t, "b", b)
-		p.options.Levels, p.options.Memos = fixedLevels{level}, func() []cluster.Memo { return nil }
-		own := cluster.Delta{Cluster: b.Cluster, Version: 3, Settings: b.Settings, Shards: []*cluster.Config{{Epoch: 3, Open: true}}}
-		if err := p.updated(&feed.Update{Delta: own}); err != nil {
-			t.Fatal(err)
-		}
-		other.have(t, 9)
-		if err := p.exchange(t.Context(), p.options.Network.HTTPClient(), other.node.Address, false); err != nil {
-			t.Fatal(err)
-		}
-		p.leader = &link{}
-		if r := p.registration(); r.Since != 9 || r.Firsthand.Of(0) != want {
-			t.Errorf("at level %d the node registers with version %d and %+v", level, r.Since, r.Firsthand)
-		}
+	p, other := newPeer(t, "a", b), newPeer(t, "b", b)
+	p.options.Memos = func() []cluster.Memo { return nil }
+	own := cluster.Delta{Cluster: b.Cluster, Version: 3, Settings: b.Settings, Shards: []*cluster.Config{{Epoch: 3, Open: true}}}
+	if err := p.updated(&feed.Update{Delta: own}); err != nil {
+		t.Fatal(err)
+	}
+	other.have(t, 9)
+	if err := p.exchange(t.Context(), p.options.Network.HTTPClient(), other.node.Address, false); err != nil {
+		t.Fatal(err)
+	}
+	p.leader = &link{}
+	if r := p.registration(); r.Since != 9 || r.Firsthand.Of(0) != 3 {
+		t.Errorf("the node registers with version %d and %+v", r.Since, r.Firsthand)
 	}
 }

@@ -28,7 +28,8 @@ func (p *Planner) rivals(s *shard, t *tally) (nodes []*node) {
 			// A trimmed table may have had the write's epoch, unless that is of a rival rebuild.
 			forked = slices.ContainsFunc(t.pieces, func(o piece) bool { return o.from.Origins.Part(write.Epoch, first) })
 		}
-		running := slices.ContainsFunc(s.memos, func(m memo) bool {
+		// A joiner of the highest report's own chain may still have a database that is too old to place.
+		running := c.Table.Newest() != table.Newest() && slices.ContainsFunc(s.memos, func(m memo) bool {
 			return m.from == c.from.Node && m.Opened == m.Epoch && m.Epoch == c.Table.Newest() && p.ranOn(s, m.Epoch, m.Members)
 		})
 		if running || forked {

@@ -84,6 +84,19 @@ func TestWritesBeforeAnOpenedEpochThatTheNewestChainLacksAreARivalHistory(t *tes
 	}
 }
 
+func TestAJoinerWithAnOldDatabaseIsNoRivalOfItsOwnRunningChain(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	members := w.config(0).Members[:2]
+	table := cluster.EpochTable{{Epoch: 2, Seq: 47}, {Epoch: 9, Seq: 85}}
+	s, reports := &shard{}, &tally{}
+	for i, database := range []cluster.Position{{Epoch: 9, Seq: 102}, {Epoch: 1, Seq: 41}} {
+		s.memos = append(s.memos, memo{members[i].Node, cluster.Memo{Epoch: 9, Opened: 9, Members: members}})
+		h := &cluster.Holdings{Table: table, Database: database, Log: []cluster.Span{{First: 83, Last: 102}}, Last: cluster.Position{Epoch: 9, Seq: 102}}
+		reports.pieces = append(reports.pieces, piece{from: w.planner.node(members[i].Node), Holdings: h})
+	}
+	w.want(len(w.planner.rivals(s, reports)) == 0, "one chain counts as two histories")
+}
+
 func TestAPeersMapDoesNotChangeWhichHistoryANodeCountsFor(t *testing.T) {
 	w, old, moved, theirs := forkedWorld(t)
 	ours := (*cluster.Map)(nil).With(w.state.Delta(0))

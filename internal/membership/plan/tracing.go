@@ -22,12 +22,18 @@ func (p *Planner) keepUntraced(s *shard) {
 		report, _ := s.report(f.of)
 		switch n := f.of; {
 		case n.gone():
-		case p.state.Shard(s.id).alarmed(n.Node) || report.Erased || r.Tracing != "" || indexOf(r.lastOpen(), n.Node) >= 0 || r.Config.Index(n.Peer) >= 0:
-			// Any recovery that goes on without a member of the last open epoch is of a later release.
+		case p.state.Shard(s.id).alarmed(n.Node) || report.Erased || r.traces(f):
 			f.memoless = false
 		default:
 			const reason = "it last ran under a release that did not record whether the shard has its writes"
 			p.edit(s, func(r *ShardRecord) { r.raise(Alarm{Peer: n.Peer, Reason: reason, Vague: true}) })
 		}
 	}
+}
+
+// traces reports whether the rifts cover every recovery that can have left out writes of that copy. One that goes on without
+// a member of the last open epoch is of a later release. A copy from after a recorded rift has merely lost its memo.
+func (r *ShardRecord) traces(f *folder) bool {
+	member := indexOf(r.lastOpen(), f.of.Node) >= 0 || r.Config.Index(f.of.Peer) >= 0
+	return r.Tracing != "" || member || len(r.Rifts) > 0 && f.taken >= r.Rifts.until()
 }
