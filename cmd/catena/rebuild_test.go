@@ -392,7 +392,7 @@ func TestARebuildKeepsWhatOnlyARunningNodesMapKnows(t *testing.T) {
 	if status.Shards[0].Available {
 		t.Fatal("the older copy is served with no word from the operator")
 	}
-	s.ok("accept-loss", "0")
+	s.ok("accept-loss", "0", "--timeout", patience.String())
 	s.ok("wait")
 	s.awaitStatus("the shard is frozen again", func(status *admin.Status) bool { return status.Shards[0].Access == cluster.Frozen })
 }

@@ -21,13 +21,13 @@ func TestNoGuardFromALostHistoryHolds(t *testing.T) {
 		s.awaitStatus("the shard waits for an operator", func(status *admin.Status) bool {
 			return status.Current && slices.ContainsFunc(status.Shards, func(shard admin.Shard) bool { return strings.Contains(shard.Problem, "accept the loss") })
 		})
-		s.ok("accept-loss", "0")
+		s.ok("accept-loss", "0", "--timeout", patience.String())
 	}
 	for name, goOn := range map[string]func(s *site){
 		"recover": func(s *site) { s.ok(s.offer(s.Cluster, "recover --without node3")...) },
 		"accept-loss": func(s *site) {
 			s.offer(s.Cluster, "recover --without node3")
-			s.ok("accept-loss", "0")
+			s.ok("accept-loss", "0", "--timeout", patience.String())
 		},
 		"destroyed": func(s *site) {
 			s.offer(s.Cluster, "recover --without node3")

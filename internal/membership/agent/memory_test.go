@@ -1,0 +1,58 @@
+package agent
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/feed"
+)
+
+// layoutMemory keeps only the layout, and tells of each that it stores.
+type layoutMemory struct {
+	layout atomic.Uint64
+	stored chan cluster.Layout
+}
+
+func (*layoutMemory) Racks() int                             { return 0 }
+func (*layoutMemory) StoreRacks(int) error                   { return nil }
+func (*layoutMemory) Count() int                             { return 0 }
+func (*layoutMemory) StoreCount(int) error                   { return nil }
+func (*layoutMemory) Removals() cluster.Removals             { return cluster.Removals{} }
+func (*layoutMemory) StoreRemovals(cluster.Removals) error   { return nil }
+func (*layoutMemory) Addresses() cluster.Addresses           { return nil }
+func (*layoutMemory) StoreAddresses(cluster.Addresses) error { return nil }
+func (*layoutMemory) Origins() cluster.Origins               { return nil }
+func (*layoutMemory) Joined() cluster.Generation             { return 0 }
+func (m *layoutMemory) Layout() cluster.Layout               { return cluster.Layout(m.layout.Load()) }
+
+func (m *layoutMemory) StoreLayout(l cluster.Layout) error {
+	m.layout.Store(uint64(l))
+	m.stored <- l
+	return nil
+}
+
+func TestANodeStoresEachLayoutAndRegistersWithTheOneFromBeforeItsRun(t *testing.T) {
+	b := cluster.Binding{Cluster: "c", Settings: cluster.Settings{Shards: 1}}
+	p, memory := newPeer(t, "a", b), &layoutMemory{stored: make(chan cluster.Layout, 1)}
+	memory.layout.Store(7)
+	options := p.options
+	options.Memory, options.Memos = memory, func() []cluster.Memo { return nil }
+	p.Agent = New(options)
+	p.run(t)
+
+	moving := &cluster.Config{Epoch: 3, Open: true, Count: 1, Spell: 1, SpellIn: 3}
+	if err := p.updated(&feed.Update{Delta: cluster.Delta{Cluster: b.Cluster, Version: 3, Settings: b.Settings, Shards: []*cluster.Config{moving}}}); err != nil {
+		t.Fatal(err)
+	}
+	if stored := <-memory.stored; stored == 0 || stored != cluster.Layout(0).With(moving) {
+		t.Errorf("the node stores the layout %d", stored)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.leader = &link{}
+	if r := p.registration(); r.Layout != 7 {
+		t.Errorf("the node registers with the layout %d", r.Layout)
+	}
+	p.leader = nil
+}
