@@ -38,6 +38,8 @@ type batch struct {
 // loadPlan says where the rows of one piece go. The same plan makes the same batches, so it may be carried out any number of times.
 type loadPlan struct {
 	Backup string
+	// Names has the shards that know the restore by another name.
+	Names  map[cluster.ShardID]string `json:",omitempty"`
 	Source cluster.ShardID
 	// Owners stays as it is throughout a restore, since counts say where a lane resumes.
 	Owners    cluster.Owners
@@ -138,7 +140,7 @@ func (l *loader) laneTo(ctx context.Context, target cluster.ShardID) *lane {
 }
 
 func (l *loader) send(ctx context.Context, target cluster.ShardID, b batch) error {
-	step := store.LoadRows{Backup: l.Backup, Source: l.Source, After: b.after, Rows: b.records}
+	step := store.LoadRows{Backup: cmp.Or(l.Names[target], l.Backup), Source: l.Source, After: b.after, Rows: b.records}
 	origin, err := l.take(ctx, target, &step)
 	if loaded := origin.Loaded[l.Source]; err == nil && loaded < b.through {
 		return final{fmt.Errorf("shard %d has %d records from the backup's shard %d instead of %d; either it has lost some, or another restore is running", target, loaded, l.Source, b.through)}

@@ -2,12 +2,10 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
 
-	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
@@ -179,104 +177,4 @@ func (r *restore) rehome(decisions []*cross.Decision) (all []*cross.Decision) {
 		}
 	}
 	return all
-}
-
-// leaveOutMoved takes the ranges from the targets that had moved to a shard which was emptied. That shard has lost
-// them with its table, and takes only its founding range.
-func (r *restore) leaveOutMoved(ctx context.Context) error {
-	emptied, hinted := make([]bool, len(r.due)), r.owners()
-	err := parallel.Do(ctx, len(emptied), shardsAtOnce, func(ctx context.Context, i int) error {
-		shard := cluster.ShardID(i)
-		if i < len(r.origins) || len(hinted.RangesOf(shard, cluster.AllHashes)) == 0 {
-			emptied[i] = r.stageOfShard(shard) != store.Restored
-			return nil
-		}
-		var answer restoreAnswer
-		err := r.persist(ctx, func() error { return r.post(ctx, r.http, shard, nil, &answer) })
-		emptied[i] = answer.Stage == store.Empty
-		return onShard(shard, err)
-	})
-	if err != nil {
-		return err
-	}
-	tables, err := r.rangeTables(ctx, emptied, hinted)
-	if err != nil {
-		return err
-	}
-	founders := cluster.Owners{Founders: r.targets.Founders}
-	r.leftOut = r.leftOutEarlier(emptied, tables)
-	r.targets.Moved = slices.DeleteFunc(slices.Clone(cluster.Latest(tables)), func(o cluster.Ownership) bool {
-		for f := founders.Locate(o.First); emptied[o.Shard] && f <= founders.Locate(o.Last); f++ {
-			if f != o.Shard {
-				r.leftOut = append(r.leftOut, founders.RangesOf(f, o.HashRange)...)
-			}
-		}
-		return emptied[o.Shard]
-	})
-	return nil
-}
-
-var errMoreShards = errors.New("the cluster has just got more shards; run the command again")
-
-// rangeTables asks the open shards for theirs, since the status can be from before a forced recovery. An emptied shard has none.
-func (r *restore) rangeTables(ctx context.Context, emptied []bool, hinted cluster.Owners) ([]cluster.RangeTable, error) {
-	tables, shards := make([]cluster.RangeTable, len(emptied)), r.newest().Shards
-	if len(shards) > len(tables) {
-		return nil, errMoreShards
-	}
-	if len(hinted.Moved) == 0 {
-		return tables, nil
-	}
-	return tables, parallel.Do(ctx, len(tables), shardsAtOnce, func(ctx context.Context, i int) error {
-		shard := cluster.ShardID(i)
-		if emptied[i] {
-			return nil
-		} else if i >= len(r.origins) && len(hinted.RangesOf(shard, cluster.AllHashes)) == 0 {
-			// It need not be up.
-			tables[i] = shards[i].Ranges
-			return nil
-		}
-		cut, err := r.Cut(ctx, []cluster.ShardID{shard})
-		if err != nil {
-			return err
-		}
-		defer cut.Close()
-		tables[i] = cut.Parts[0].Ranges
-		if slices.ContainsFunc(tables[i], func(o cluster.Ownership) bool { return int(o.Shard) >= len(tables) }) {
-			return errMoreShards
-		}
-		return nil
-	})
-}
-
-// leftOutEarlier returns the ranges that were last given to an open shard which does not have them. The status names
-// none as lost while a shard is closed. While an open shard moves ranges, one may only be on its way.
-func (r *restore) leftOutEarlier(emptied []bool, tables []cluster.RangeTable) (lost []cluster.HashRange) {
-	shards := r.newest().Shards
-	for i := range emptied {
-		if !emptied[i] && shards[i].Moving {
-			return nil
-		}
-	}
-	for _, given := range cluster.Latest(tables) {
-		if emptied[given.Shard] {
-			continue
-		}
-		var owned []cluster.Ownership
-		for _, hashes := range (cluster.Owners{Founders: r.targets.Founders, Moved: tables[given.Shard]}).RangesOf(given.Shard, given.HashRange) {
-			owned = append(owned, cluster.Ownership{HashRange: hashes, Shard: given.Shard})
-		}
-		gaps, _ := cluster.Unowned(owned, given.HashRange) // one table has no overlaps
-		lost = append(lost, gaps...)
-	}
-	return lost
-}
-
-func (r *restore) errLeftOut() error {
-	if r.leftOut == nil {
-		return nil
-	}
-	return takenError{fmt.Errorf("the shards are open, but the hashes %s had moved to one that was lost, and are not restored; "+
-		"`catena open-lost-ranges` opens them with no keys, and frees the keys elsewhere that their commits hold; "+
-		"`catena restore --partition P --as P` then copies a partition's, and keeps their IDs from running again", admin.Some(r.leftOut))}
 }

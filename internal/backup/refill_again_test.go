@@ -80,7 +80,7 @@ func TestAShardThatGoesBackToBeforeItsOpeningSplitsNoCommit(t *testing.T) {
 	checkExport(t, s.run("export"), true)
 }
 
-func TestARefillEndsWhileAnEarlierOneHasLeftAHomeWithoutAShard(t *testing.T) {
+func TestTwoRefillsSplitNoCommitWhoseHomeHasMoved(t *testing.T) {
 	t.Parallel()
 	restore, guest := amidToll(t, 3, func(home, _ cluster.ShardID) bool { return home == 2 })
 	s := start(t, launch.Settings{Nodes: 3, Replicas: 1, Shards: 3, AwaitRestore: true})
@@ -93,25 +93,30 @@ func TestARefillEndsWhileAnEarlierOneHasLeftAHomeWithoutAShard(t *testing.T) {
 			return !slices.ContainsFunc(must(s.Status(t.Context())).Shards, func(s admin.Shard) bool { return s.Moving })
 		})
 		s.loseShard(shard)
-		s.refuses("the shards are open", restore...)
+		s.run(restore...)
+		s.awaitSettled()
 	}
-	s.run("open-lost-ranges")
-	s.awaitSettled()
+	checkExport(t, s.run("export", "--no-ids"), true)
 }
 
 func TestTheCopyThatARefillAdvisesBringsTheIDs(t *testing.T) {
 	t.Parallel()
-	old, moved := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}), testcluster.PartitionsByShard("realm-", 2)[1]
+	old, moved := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}), testcluster.PartitionsByShard("realm-", 3)[2]
 	named, expiring := catena.NamedID("payment"), catena.NewExpiringID()
 	pay := func(s *site, id catena.ID) error {
 		_, err := s.client.Commit(t.Context(), catena.NewTxn(moved).WithID(id).Add("gold", 100))
 		return err
 	}
 	check(t, errors.Join(pay(old, named), pay(old, expiring)))
-	dir, s := old.backup(), start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true})
+	dir, s := old.backup(), start(t, launch.Settings{Nodes: 3, Replicas: 1, Shards: 3, AwaitRestore: true})
 	s.run("restore", dir)
+	goBack := s.snapshot(0)
 	s.run("reshard", "1")
-	s.loseShard(0)
+	goBack()
+	eventually(t, "no range is in doubt", func() bool {
+		return !slices.ContainsFunc(must(s.Status(t.Context())).Shards, func(s admin.Shard) bool { return s.Moving })
+	})
+	s.loseShard(1)
 	s.refuses("--as P", "restore", dir)
 	s.run("open-lost-ranges")
 	s.run("restore", dir, "--partition", moved, "--as", moved)

@@ -3,8 +3,11 @@ package backup
 import (
 	"context"
 	"errors"
+	"io"
 	"sync/atomic"
+	"testing"
 
+	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store"
@@ -31,6 +34,17 @@ func PendingIn(ctx context.Context, o Options) (*cross.Table, error) {
 		}
 	}
 	return table, err
+}
+
+// InterruptRefill stops one from an archive once the backup is loaded, and returns the path of that backup's manifest.
+func InterruptRefill(t *testing.T, c *Cluster, dir string) string {
+	a, err := OpenArchive(t.Context(), Options{Parallel: 2, Progress: io.Discard, Target: target.Folder(dir)})
+	succeed(t, err)
+	r, to, err := c.beginReplay(t.Context(), a.Options, a)
+	succeed(t, err)
+	succeed(t, r.takeUp(t.Context(), to))
+	succeed(t, r.loadBase(t.Context()))
+	return target.Path(r.Target, manifestFile)
 }
 
 // CheckRowsForLevel0 checks a backup as if its manifest asked for no level.

@@ -1,7 +1,6 @@
 package backup_test
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -63,20 +62,9 @@ func TestARefillKeepsThePartsWhoseHomeHadMovedToTheLostShard(t *testing.T) {
 	s := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true})
 	s.run("restore", dir)
 	s.awaitSettled()
-	moved := map[string]bool{}
-	for text := range strings.Lines(s.run("export", "--no-ids")) {
-		var line struct{ Partition string }
-		if check(t, json.Unmarshal([]byte(text), &line)); owners.Locate(cluster.HashOf(line.Partition)) == 1 {
-			moved[line.Partition] = true
-		}
-	}
 	s.run("reshard", "1")
 	s.loseShard(0)
-	s.refuses("are not restored", "restore", dir)
-	s.run("open-lost-ranges")
-	for p := range moved {
-		s.run("restore", dir, "--partition", p, "--as", p)
-	}
+	s.run("restore", dir)
 	s.awaitSettled()
 	checkExport(t, s.run("export", "--no-ids"), true)
 }
@@ -124,31 +112,6 @@ func refillsWhole(t *testing.T, lost cluster.ShardID, restore ...string) {
 	s.run(restore...)
 	s.awaitSettled()
 	checkExport(t, s.run("export", "--no-ids"), true)
-}
-
-func TestARefillAfterAReshardOpensItsShardAndSaysWhatItLacks(t *testing.T) {
-	t.Parallel()
-	const partitions = 30
-	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
-	for i := range partitions {
-		old.commit(catena.NewTxn(fmt.Sprint("p", i)).Add("gold", 1))
-	}
-	dir, s := old.backup(), start(t, launch.Settings{Nodes: 3, Replicas: 1, Shards: 3, AwaitRestore: true})
-	s.run("restore", dir)
-	s.run("reshard", "2")
-	s.loseShard(0)
-	s.refuses("are not restored", "restore", dir)
-	s.run("open-lost-ranges")
-	copied := 0
-	for i := range partitions {
-		if p := fmt.Sprint("p", i); s.gold(p) == 0 && (cluster.Owners{Founders: 3}).Locate(cluster.HashOf(p)) == 2 {
-			s.run("restore", dir, "--partition", p, "--as", p)
-			copied++
-		}
-	}
-	if got := strings.Count(s.run("export"), `"gold"`); got != partitions || copied == 0 {
-		t.Errorf("%d of %d partitions are there, of which %d were copied", got, partitions, copied)
-	}
 }
 
 func TestARefillFillsARangeThatHadMovedAwayAndBack(t *testing.T) {

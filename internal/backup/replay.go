@@ -167,7 +167,7 @@ func (r *replay) round(ctx context.Context, before int64, last uint64) (done boo
 	if err != nil {
 		return false, err
 	}
-	to, newest, founders := records.before, entries[len(entries)-1], cluster.Owners{Founders: r.Settings.Shards}
+	to, newest := records.before, entries[len(entries)-1]
 	after := bookmark{newest.Number + 1, r.sealOf(newest)}
 	sections, floors := map[cluster.ShardID][]section{}, map[cluster.ShardID][]floor{}
 	for _, e := range entries {
@@ -175,13 +175,13 @@ func (r *replay) round(ctx context.Context, before int64, last uint64) (done boo
 			after.next = min(after.next, e.Number)
 		}
 		for _, s := range records.sectionsOf(e) {
-			for shard := founders.Locate(s.First); shard <= founders.Locate(s.Last); shard++ {
+			for _, shard := range r.targetsIn(s.HashRange) {
 				sections[shard] = append(sections[shard], s)
 			}
 		}
 	}
 	for _, f := range records.floors {
-		for shard := founders.Locate(f.First); shard <= founders.Locate(f.Last); shard++ {
+		for _, shard := range r.targetsIn(f.HashRange) {
 			floors[shard] = append(floors[shard], f)
 		}
 	}
@@ -216,12 +216,23 @@ func (r *replay) round(ctx context.Context, before int64, last uint64) (done boo
 	return false, pass(false)
 }
 
+// targetsIn returns the shards that take any of a range, each once.
+func (r *replay) targetsIn(hashes cluster.HashRange) (shards []cluster.ShardID) {
+	for h := hashes.First; ; h++ {
+		at := r.targets.At(h)
+		if shards, h = append(shards, at.Shard), at.Last; h >= hashes.Last {
+			slices.Sort(shards)
+			return slices.Compact(shards)
+		}
+	}
+}
+
 func (r *replay) newJob(shard cluster.ShardID, round store.ReplayPoint) *replayJob {
 	j := &replayJob{
-		Shard: shard, Founders: r.Settings.Shards, Round: round,
-		Step: store.Replay{Backup: r.name, At: r.origins[shard].Replayed, Rows: r.due[shard].Load()},
+		Shard: shard, Founders: r.Settings.Shards, Moved: r.targets.Moved, Round: round,
+		Step: store.Replay{Backup: r.nameIn(shard), At: r.origins[shard].Replayed, Rows: r.due[shard].Load()},
 	}
-	if r.staging != nil {
+	if int(shard) < len(r.staging) {
 		j.Staging = r.staging[shard]
 	}
 	return j

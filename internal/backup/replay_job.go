@@ -24,8 +24,10 @@ const sectionPatience = 2 * time.Second
 
 // replayJob is the replay of some of a round's sections into one shard, by a node or by the command.
 type replayJob struct {
-	Shard    cluster.ShardID
+	Shard cluster.ShardID
+	// These are the restore's targets.
 	Founders int
+	Moved    cluster.RangeTable `json:",omitempty"`
 	// Step has all but Next and Records. Round is the point at which the round began, and has its times.
 	Step  store.Replay
 	Round store.ReplayPoint
@@ -93,7 +95,7 @@ type replayBatch struct {
 }
 
 func (j *replayJob) wants(r *changes.Record) bool {
-	return (cluster.Owners{Founders: j.Founders}).Locate(cluster.HashOfBytes(r.Partition)) == j.Shard && period{j.Round.From, j.Round.To, j.Floors}.has(r)
+	return (cluster.Owners{Founders: j.Founders, Moved: j.Moved}).Locate(cluster.HashOfBytes(r.Partition)) == j.Shard && period{j.Round.From, j.Round.To, j.Floors}.has(r)
 }
 
 // add reports whether the step is full.

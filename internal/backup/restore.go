@@ -31,13 +31,19 @@ type restore struct {
 	http    *http.Client
 	flight  *flight
 	targets cluster.Owners
-	// origins has each founder's, as of the last step that all took. A shard that was added later takes no restore.
-	origins []store.Origin
+	// origins has each founder's, as of the last step that all took. In a refill the added shards follow: see includeAdded.
+	origins    []store.Origin
+	bystanders []bool
+	// names has the shards that know the restore by a variant, and laterBase is the full backup that takes the place of a pruned one, or zero.
+	names     map[cluster.ShardID]string
+	laterBase uint64
 	// due counts the backup's records that belong to each shard, in the files that have been read.
 	due []atomic.Uint64
-	// These are for a refill. laterDecisions is set if an archive is replayed after the backup, and leftOut has the ranges that cannot be filled.
+	// These are for a refill. laterDecisions is set if an archive is replayed after the backup, leftOut has the ranges that cannot be filled,
+	// and gained those that each shard must claim.
 	laterDecisions func(context.Context, []*cross.Decision) ([]*cross.Decision, error)
 	leftOut        []cluster.HashRange
+	gained         map[cluster.ShardID][]cluster.HashRange
 }
 
 // Restore fills an empty cluster from a backup, or carries on where a restore of the same backup stopped.
@@ -62,14 +68,20 @@ func (c *Cluster) Restore(ctx context.Context, o Options) (*Manifest, error) {
 	}
 	if err = r.fill(ctx, begin); err == nil {
 		// The shard itself counts its records, at the entry that opens it.
-		err = r.finish(ctx, func(shard int) store.Record { return &store.FinishRestore{Backup: r.name, Rows: r.due[shard].Load()} })
+		err = r.finish(ctx, func(shard cluster.ShardID) store.Record {
+			return &store.FinishRestore{Backup: r.nameIn(shard), Rows: r.due[shard].Load()}
+		})
 	}
 	return r.manifest, unfinished(err)
 }
 
 // survey notes the shards' origins, and fails unless this restore can begin or go on.
 func (r *restore) survey(ctx context.Context) error {
+	r.origins, r.bystanders = r.origins[:r.Settings.Shards], nil
 	err := r.everywhere(ctx, nil)
+	if err == nil {
+		err = r.includeAdded(ctx)
+	}
 	resharded := len(r.due) != r.targets.Founders || len(r.targets.Moved) > 0
 	switch {
 	case resharded && (errors.As(err, new(takenError)) || err == nil && r.count(store.Empty) == len(r.origins)):
@@ -79,7 +91,7 @@ func (r *restore) survey(ctx context.Context) error {
 	case err != nil:
 		return err
 	}
-	return r.leaveOutMoved(ctx)
+	return r.route(ctx)
 }
 
 func (c *Cluster) newRestore(from *reading) *restore {
@@ -147,11 +159,18 @@ func (r *restore) fill(ctx context.Context, begin *store.BeginRestore) error {
 	return r.eachSource(ctx, "restored", r.load)
 }
 
+// takesRows reports whether a shard may lack rows of the backup. One that has replayed a change takes none, which would be older.
+func (r *restore) takesRows(shard cluster.ShardID) bool {
+	return r.stageOfShard(shard) != store.Restored && r.origins[shard].Replayed.To == 0
+}
+
 // isLoaded reports whether earlier runs have loaded all of one of the backup's shards, which then need not be read.
 func (r *restore) isLoaded(source cluster.ShardID) bool {
 	var loaded uint64
-	for _, o := range r.origins {
-		loaded += o.Loaded[source]
+	for i, o := range r.origins {
+		if r.takesRows(cluster.ShardID(i)) {
+			loaded += o.Loaded[source]
+		}
 	}
 	return loaded > 0 && loaded == r.manifest.Shards[source].rows()
 }
@@ -160,12 +179,12 @@ func (r *restore) load(ctx context.Context, source cluster.ShardID, read *atomic
 	// A shard is a range of hashes, so it overlaps about this many others.
 	overlap := len(r.origins)/len(r.manifest.Shards) + 1
 	plan := &loadPlan{
-		Backup: r.name, Source: source, Owners: r.targets,
+		Backup: r.name, Names: r.names, Source: source, Owners: r.targets,
 		BatchSize: min(max(batchMemory/overlap, minBatch), maxBatch), Skip: rowCounts{},
 	}
 	pieces := r.manifest.PiecesOf(source)
 	for i, o := range r.origins {
-		if loaded := o.Loaded[source]; loaded > 0 {
+		if loaded := o.Loaded[source]; loaded > 0 && r.takesRows(cluster.ShardID(i)) {
 			plan.Skip[cluster.ShardID(i)] = loaded
 		}
 	}
@@ -174,7 +193,7 @@ func (r *restore) load(ctx context.Context, source cluster.ShardID, read *atomic
 		read.Add(r.manifest.Shards[source].Size)
 	} else {
 		for shard := range cluster.ShardID(len(r.due)) {
-			if r.stageOfShard(shard) == store.Restored {
+			if !r.takesRows(shard) {
 				plan.Skip[shard] = math.MaxUint64
 			}
 		}
@@ -187,7 +206,9 @@ func (r *restore) load(ctx context.Context, source cluster.ShardID, read *atomic
 		plan.Seen = seen
 	}
 	for target, rows := range plan.Seen {
-		r.due[target].Add(rows)
+		if r.takesRows(target) {
+			r.due[target].Add(rows)
+		}
 	}
 	return nil
 }
@@ -217,9 +238,12 @@ func (r *restore) keepFrozen(ctx context.Context) error {
 }
 
 // finish has each shard take the step that opens it.
-func (r *restore) finish(ctx context.Context, step func(shard int) store.Record) error {
+func (r *restore) finish(ctx context.Context, step func(cluster.ShardID) store.Record) error {
+	if err := r.orderClaims(ctx); err != nil {
+		return err
+	}
 	err := parallel.Do(ctx, len(r.origins), shardsAtOnce, func(ctx context.Context, i int) error {
-		_, err := r.take(ctx, cluster.ShardID(i), step(i))
+		_, err := r.take(ctx, cluster.ShardID(i), step(cluster.ShardID(i)))
 		return err
 	})
 	if err == nil {
@@ -228,6 +252,9 @@ func (r *restore) finish(ctx context.Context, step func(shard int) store.Record)
 	}
 	if i := slices.IndexFunc(r.origins, func(o store.Origin) bool { return o.Stage != store.Restored }); err == nil && i >= 0 {
 		return errLostRecords(cluster.ShardID(i))
+	}
+	if err == nil {
+		err = r.awaitClaims(ctx)
 	}
 	return cmp.Or(err, r.errLeftOut())
 }
@@ -265,6 +292,38 @@ type takenError struct{ error }
 
 // take is a stepper. It has had patience before it fails.
 func (r *restore) take(ctx context.Context, shard cluster.ShardID, step store.Record) (store.Origin, error) {
+	switch shared := step.(type) {
+	case *store.Redecide:
+		// Its home is open, and may be any shard.
+		_, err := r.send(ctx, shard, step)
+		return store.Origin{}, err
+	case *store.BeginRestore:
+		own := *shared
+		own.Backup, step = r.nameIn(shard), &own
+	case *store.StopReplay:
+		step = &store.StopReplay{Backup: r.nameIn(shard), Phase: shared.Phase}
+	}
+	if r.isBystander(shard) {
+		return r.origins[shard], nil
+	}
+	origin, err := r.send(ctx, shard, step)
+	switch name, _ := splitName(origin); {
+	case err != nil || origin.Stage == store.Empty:
+		return origin, err
+	case name == r.name && step != nil && origin.Stage == store.Restoring && origin.Backup != r.nameIn(shard):
+		return origin, final{fmt.Errorf("another command has begun to fill shard %d in another way", shard)}
+	case name == r.name:
+		return origin, nil
+	}
+	holds := "has been written to"
+	if origin.Stage == store.Restoring {
+		holds = "holds an unfinished restore of another backup"
+	}
+	return origin, final{takenError{fmt.Errorf("the cluster is not empty: shard %d %s; a restore needs a new cluster that no client has written to", shard, holds)}}
+}
+
+// send commits a step, and returns the shard's origin after it.
+func (r *restore) send(ctx context.Context, shard cluster.ShardID, step store.Record) (store.Origin, error) {
 	payload := store.EncodeStep(step, time.Now())
 	var answer restoreAnswer
 	post := func() error { return r.post(ctx, r.http, shard, payload, &answer) }
@@ -279,12 +338,5 @@ func (r *restore) take(ctx context.Context, shard cluster.ShardID, step store.Re
 	if r.manifest != nil && answer.format() < min(r.manifest.Format, format) {
 		return origin, fmt.Errorf("the backup has format %d, and the head of shard %d knows only format %d; upgrade the cluster", r.manifest.Format, shard, answer.format())
 	}
-	if origin.Stage == store.Empty || origin.Backup == r.name {
-		return origin, nil
-	}
-	holds := "has been written to"
-	if origin.Stage == store.Restoring {
-		holds = "holds an unfinished restore of another backup"
-	}
-	return origin, final{takenError{fmt.Errorf("the cluster is not empty: shard %d %s; a restore needs a new cluster that no client has written to", shard, holds)}}
+	return origin, nil
 }

@@ -146,10 +146,14 @@ func (c *Cluster) beginReplay(ctx context.Context, o Options, a *Archive) (r *re
 		return err
 	})
 	for _, o := range r.origins {
-		found := aim{latest: strings.HasSuffix(o.Backup, latestSuffix)}
-		if _, err := fmt.Sscanf(o.Backup, aimFormat, &found.archive, &found.base, &found.before); err == nil && (a == nil || found.archive == a.ID) {
+		name, _ := splitName(o)
+		found := aim{latest: strings.HasSuffix(name, latestSuffix)}
+		if _, err := fmt.Sscanf(name, aimFormat, &found.archive, &found.base, &found.before); err == nil && (a == nil || found.archive == a.ID) {
 			begun = found
 		}
+	}
+	if err == nil {
+		err = r.includeAdded(ctx)
 	}
 	return r, begun, err
 }
@@ -161,11 +165,14 @@ func (r *replay) takeUp(ctx context.Context, to aim) error {
 	return r.survey(ctx)
 }
 
-// loadBase loads the aim's backup into the shards that may lack some of it.
+// loadBase loads a full backup into the shards that may lack some of it.
 func (r *replay) loadBase(ctx context.Context) error {
 	// A standby outlives its backup.
 	if !slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Replayed.From == 0 }) {
 		return r.rejoin(ctx)
+	}
+	if err := r.chooseBase(ctx); err != nil {
+		return err
 	}
 	from, err := beginReading(ctx, r.archive.baseOptions(r.base.number))
 	if err != nil {
@@ -199,8 +206,8 @@ func (r *replay) advanceVisibly(ctx context.Context, before int64, last uint64) 
 
 // open ends the restore at the point that the shards have.
 func (r *replay) open(ctx context.Context) error {
-	return r.finish(ctx, func(shard int) store.Record {
-		return &store.FinishReplay{Backup: r.name, At: r.origins[shard].Replayed.ReplayPoint}
+	return r.finish(ctx, func(shard cluster.ShardID) store.Record {
+		return &store.FinishReplay{Backup: r.nameIn(shard), At: r.origins[shard].Replayed.ReplayPoint}
 	})
 }
 

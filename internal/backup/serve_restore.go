@@ -11,7 +11,14 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/storage/store"
+)
+
+// claimPath is restorePath for a shard that is also to claim the ranges which it has lost.
+const (
+	claimParameter = "claim"
+	claimPath      = restorePath + "?" + claimParameter
 )
 
 func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
@@ -55,9 +62,9 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 	}
 	step, err := store.DecodeStep(payload)
 	if load, ok := step.(interface {
-		CheckHome(cluster.ShardID, int) error
+		CheckHome(cluster.ShardID, cluster.Owners) error
 	}); ok {
-		err = load.CheckHome(shard, m.Settings.Shards)
+		err = load.CheckHome(shard, m.Owners())
 	}
 	if err != nil {
 		http.Error(w, "the step of the restore is refused: "+err.Error(), http.StatusBadRequest)
@@ -84,6 +91,13 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 		defer end()
+	}
+	if r.URL.Query().Has(claimParameter) {
+		transport.Audit(r.Context(), "open-lost-ranges", "on", fmt.Sprint("shard ", shard))
+		if _, err := s.Replicas.OrderMove(r.Context(), shard, replica.MoveOrder{OpenLost: true}); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
 	}
 	// The step keeps its place and its memory for as long as the chain has it.
 	after, err := s.Replicas.Commit(context.WithoutCancel(r.Context()), shard, step)

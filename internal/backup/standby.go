@@ -32,8 +32,10 @@ func (c *Cluster) StandBy(ctx context.Context, a *Archive) error {
 	}
 	if err := r.takeUp(ctx, to); err != nil {
 		return err
+	} else if err := r.chooseBase(ctx); err != nil {
+		return err
 	}
-	loan := a.borrowFor(ctx, string(c.ID), to.base)
+	loan := a.borrowFor(ctx, string(c.ID), r.base.number)
 	defer loan.leave()
 	if err := r.loadBase(ctx); err != nil {
 		return err

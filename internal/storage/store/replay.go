@@ -137,9 +137,9 @@ func (p *Replay) takeRecord(r *changes.Record) bool {
 }
 
 // CheckHome is as for LoadRows.
-func (p *Replay) CheckHome(shard cluster.ShardID, shards int) (stranger error) {
+func (p *Replay) CheckHome(shard cluster.ShardID, owners cluster.Owners) (stranger error) {
 	err := changes.Each(p.Records, func(r *changes.Record) {
-		stranger = cmp.Or(stranger, checkFounder(r.Partition, shard, shards))
+		stranger = cmp.Or(stranger, checkHome(r.Partition, shard, owners))
 	})
 	return errors.Join(err, stranger)
 }

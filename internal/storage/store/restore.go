@@ -176,21 +176,22 @@ func (l *LoadRows) check(from *wire.Decoder) {
 	}
 }
 
-// CheckHome returns an error unless all the rows belong to the shard. One that takes a restore has only its founding range.
-func (l *LoadRows) CheckHome(shard cluster.ShardID, shards int) (stranger error) {
+// CheckHome returns an error unless all the rows belong to the shard: to its founding range, or to one that has moved to it.
+func (l *LoadRows) CheckHome(shard cluster.ShardID, owners cluster.Owners) (stranger error) {
 	var checked string
 	err := eachRow(l.Rows, func(row *Row) {
 		if stranger != nil || string(row.Partition) == checked {
 			return
 		}
 		checked = string(row.Partition)
-		stranger = checkFounder(row.Partition, shard, shards)
+		stranger = checkHome(row.Partition, shard, owners)
 	})
 	return cmp.Or(err, stranger)
 }
 
-func checkFounder(partition []byte, shard cluster.ShardID, shards int) error {
-	if home := (cluster.Owners{Founders: shards}).Locate(cluster.HashOfBytes(partition)); home != shard {
+func checkHome(partition []byte, shard cluster.ShardID, owners cluster.Owners) error {
+	hash := cluster.HashOfBytes(partition)
+	if home := owners.Locate(hash); home != shard && (cluster.Owners{Founders: owners.Founders}).Locate(hash) != shard {
 		return fmt.Errorf("the partition %q belongs to shard %d, not to shard %d", partition, home, shard)
 	}
 	return nil
