@@ -6,4 +6,4 @@
 
 **An attempt, which was undone.** The refill took a later backup. Another model tester showed that a standby which still followed then loaded that backup into its sound shards too, over newer writes, and `promote` exited with 0. A later backup may go only into shards that have loaded no other.
 
-**Open,** with no test.
+**Fixed** by that rule: see [what a refill gives a shard](../refills-and-imports.md). The test is `TestAStandbyThatHasOutlivedItsBackupFillsALostShard`.
