@@ -96,3 +96,20 @@ func TestOfTwoCommandsOnlyOneAddsAnEntry(t *testing.T) {
 		t.Errorf("a chain of two commands' entries gave %v", err)
 	}
 }
+
+func TestTheLatestStateIsNotOneBeforeAGap(t *testing.T) {
+	a, e := scriptedArchive(t), &entry{Number: 1, Run: 1, Places: make([]place, 1)}
+	for _, time := range []int64{5, 40, 90} {
+		if time == 90 {
+			e.Run = e.Number
+		}
+		succeed(t, e.take([]placeRead{{Next: make([]changes.Place, 1), Time: time}}))
+		succeed(t, a.add(t.Context(), e))
+		e = e.next()
+	}
+	if _, _, before, err := a.choose(t.Context(), 0); err == nil || !strings.Contains(err.Error(), "--at "+lastInstant(40)) {
+		t.Errorf("the latest time is %d: %v", before, err)
+	}
+	_, _, _, err := a.choose(t.Context(), 40)
+	succeed(t, err)
+}

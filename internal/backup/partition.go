@@ -94,6 +94,8 @@ func (c *Cluster) RestorePartition(ctx context.Context, o Options, a *Archive, g
 		return "", err
 	} else if at, err = r.prepare(ctx, o); err != nil {
 		return "", err
+	} else if r.As == r.Partition && r.origin == c.ID && !r.SplitCommits {
+		return "", errCopyGoesBack
 	} else if r.As == "" {
 		// An entry that is added from now on shows that the archive is alive.
 		err = r.scanUntil(ctx, r.patience, func(entries int) (bool, error) { return entries > 0, nil })
@@ -132,6 +134,11 @@ func CheckPartition(ctx context.Context, o Options, a *Archive, goal Rewind) (at
 	}
 	return at, r.checkRead(ctx)
 }
+
+// A copy reads nothing after its time, so it cannot tell whether the partition has traded with others since.
+var errCopyGoesBack = errors.New("a copy under the partition's own name takes it back in this cluster, while other partitions keep their parts of its later commits; " +
+	"what those have moved could then exist twice, or not at all\n" +
+	"Without --as, a restore from the archive checks for such commits. --split-commits copies all the same, and `catena half-applied` then names them")
 
 var errNotOwnArchive = errors.New("a partition can be replaced only from this cluster's own archive, which knows the request IDs to undo; --as makes a copy")
 

@@ -120,7 +120,8 @@ func TestHalfAppliedNamesWhatTheEndOfATornRestoreHasSplit(t *testing.T) {
 		torn.failsWith(t, "stays closed")
 	}
 	tear()
-	s.run(append([]string{"restore", "--as", "realm"}, rewind...)...)
+	s.refuses("could then exist twice", append([]string{"restore", "--as", "realm"}, rewind...)...)
+	s.run(append([]string{"restore", "--as", "realm", "--split-commits"}, rewind...)...)
 	give()
 	s.refuses("1 commits may be half applied", "half-applied", "--since", first)
 	tear()

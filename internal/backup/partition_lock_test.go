@@ -191,7 +191,7 @@ func TestAClosedPartitionShowsAndCanBeReopened(t *testing.T) {
 	torn.failsWith(t, "stays closed")
 	torn.deliver()
 	eventually(t, "the status shows the lock", func() bool { return strings.Contains(s.run("status"), "a restore has closed a partition of shard 0") })
-	if s.run(append([]string{"restore", "--as", "realm"}, rewind...)...); s.gold("realm") != 1 {
+	if s.run(append([]string{"restore", "--as", "realm", "--split-commits"}, rewind...)...); s.gold("realm") != 1 {
 		t.Error("a copy under its own name has not opened the partition")
 	}
 	torn = s.restoreUpTo(opens, rewind...)

@@ -46,7 +46,8 @@ func boundAt(at time.Time) int64 {
 	return max(at.UnixMilli(), 0) + 1
 }
 
-// choose returns the backup from which a time is reached, with the entry that passes it. A bound of zero becomes the latest.
+// choose returns the backup from which a time is reached, with the entry that passes it. A bound of zero becomes the latest,
+// unless the archive shows that the cluster went on after that.
 func (a *Archive) choose(ctx context.Context, before int64) (b base, end *entry, _ int64, err error) {
 	limit := before
 	if limit == 0 {
@@ -57,8 +58,9 @@ func (a *Archive) choose(ctx context.Context, before int64) (b base, end *entry,
 		return b, nil, 0, err
 	}
 	switch leap, leapt := end.leapOver(before); {
+	case before == 0 && gap:
+		return b, nil, 0, fmt.Errorf("the archive goes on after a gap, and has no full backup since; wait for `catena backup --follow` to finish one, or give up the later writes with --at %s", lastInstant(end.Through))
 	case before == 0:
-		a.noteGap(end, gap)
 		return b, end, end.Through, nil
 	case before > end.Through && gap:
 		return b, nil, 0, fmt.Errorf("the archive has a gap from %s until its next full backup", lastInstant(end.Through))
@@ -102,7 +104,7 @@ func (a *Archive) reachedBase(ctx context.Context, limit int64) (b base, end *en
 	}
 }
 
-// noteGap tells whoever has asked for the latest state that the cluster went on after it.
+// noteGap tells whoever has accepted a loss that the cluster went on after the gap.
 func (a *Archive) noteGap(end *entry, gap bool) {
 	if gap {
 		fmt.Fprintf(a.Progress, "the archive goes on after a gap, so this state lacks the writes after %s; a restore into a new cluster has them once there is a later full backup\n", lastInstant(end.Through))

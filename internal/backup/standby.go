@@ -24,7 +24,7 @@ func (c *Cluster) StandBy(ctx context.Context, a *Archive) error {
 	}
 	defer r.http.CloseIdleConnections()
 	if to.archive == "" || to.before != 0 {
-		b, _, _, err := a.choose(ctx, 0)
+		b, _, _, err := a.reachedBase(ctx, changes.Now)
 		if err != nil {
 			return err
 		}

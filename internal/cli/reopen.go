@@ -11,7 +11,7 @@ import (
 
 type reopenCommand struct {
 	Partition *string `arg:"" optional:"" help:"The partition to open (default: only list the closed ones)."`
-	Empty     bool    `env:"-" help:"If the restore has begun to replace the partition's keys, delete them all and open it empty."`
+	Empty     bool    `env:"-" help:"If the restore has begun to replace the partition's keys, delete them all and open it empty. Other partitions keep their parts of its commits."`
 
 	clusterFlags `embed:""`
 }

@@ -25,8 +25,10 @@ func (c *restoreCommand) checkPartitions() error {
 		return errors.New("--follow and --partition can't be used together")
 	} else if c.Partition == nil && c.As != nil {
 		return errors.New("--as needs --partition")
-	} else if (c.Relist || c.SplitCommits) && (c.Partition == nil || c.As != nil) {
-		return errors.New("--relist and --split-commits need --partition, and no --as")
+	} else if c.Relist && (c.Partition == nil || c.As != nil) {
+		return errors.New("--relist needs --partition, and no --as")
+	} else if c.SplitCommits && (c.Partition == nil || c.As != nil && *c.As != *c.Partition) {
+		return errors.New("--split-commits needs --partition, and no --as with another name")
 	}
 	for _, name := range []*string{c.Partition, c.As} {
 		if name == nil {
