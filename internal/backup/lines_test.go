@@ -1,6 +1,8 @@
 package backup_test
 
 import (
+	"bytes"
+	"encoding/json"
 	"io"
 	"math"
 	"os"
@@ -11,6 +13,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/cli/launch"
+	"example.com/catena/internal/storage/store"
 )
 
 func TestExportAndImport(t *testing.T) {
@@ -73,8 +76,16 @@ func (s *site) export(flags ...string) string {
 }
 
 // sortedExport is for a comparison, since each replica has its expiring IDs in an order of its own.
+// It leaves out the edge of the ID window, which each shard moves by itself.
 func (s *site) sortedExport() string {
-	return strings.Join(slices.Sorted(strings.Lines(s.export())), "")
+	return strings.Join(slices.DeleteFunc(slices.Sorted(strings.Lines(s.export())), func(text string) bool {
+		var line struct {
+			Partition string
+			ID        []byte `json:"id_bytes"`
+		}
+		check(s.t, json.Unmarshal([]byte(text), &line))
+		return bytes.Equal(line.ID, store.StandInBefore([]byte(line.Partition), 1, 0).Key)
+	}), "")
 }
 
 func TestImportTakesOnlyAWholeStream(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"example.com/catena"
@@ -44,7 +45,7 @@ func TestAStandbyThatHasOutlivedItsBackupFillsALostShard(t *testing.T) {
 			archiver.stop()
 			archiver = old.spawn("backup", "--follow", dir, "--full-every", "2s")
 			manifests := func() []string { return must(filepath.Glob(filepath.Join(dir, "full", "*", "manifest.json"))) }
-			s.follow(dir).stop()
+			s.follow(dir).end(syscall.SIGKILL)
 			old.payRealms()
 			pruned := manifests()
 			eventually(t, "there are later full backups", func() bool { return len(manifests()) > len(pruned)+1 })
@@ -53,7 +54,7 @@ func TestAStandbyThatHasOutlivedItsBackupFillsALostShard(t *testing.T) {
 			old.payRealms()
 			old.run("freeze")
 			old.archiveTo(dir).stop()
-			if s.follow(dir).stop(); state == "promoted" {
+			if s.follow(dir).end(syscall.SIGKILL); state == "promoted" {
 				s.run("promote", dir)
 			}
 			for _, manifest := range pruned {
