@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
@@ -53,7 +54,9 @@ func TestAStandbyThatHasOutlivedItsBackupFillsALostShard(t *testing.T) {
 			// The sound shard has writes that no backup has.
 			old.payRealms()
 			old.run("freeze")
-			old.archiveTo(dir).stop()
+			archiver = old.spawn("backup", "--follow", dir)
+			old.awaitMetric("archive", time.Now())
+			archiver.stop()
 			if s.follow(dir).end(syscall.SIGKILL); state == "promoted" {
 				s.run("promote", dir)
 			}

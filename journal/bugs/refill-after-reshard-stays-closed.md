@@ -8,6 +8,6 @@
 
 **Fix.** It fills that range, opens the shard, and ends with an error that names the ranges which had moved there. Those have no owner, so they stay closed until `open-lost-ranges`.
 
-**Cost.** Their partitions must be copied one by one, without their IDs.
+**Since then** a refill [fills those ranges too](../refills-and-imports.md).
 
-**Test.** `TestARefillAfterAReshardOpensItsShardAndSaysWhatItLacks`.
+**Test.** `TestARefillFillsTheRangesThatHadMovedToTheLostShard`.
