@@ -37,6 +37,15 @@ No program can stop an undated repeat of an ID that went below level 2, since no
 
 Two credits did not clash, whoever made them. But a credit in the call's own home takes its version at once, while a held one takes its version when the home's word arrives, which is after its caller was answered. So a later credit could pass it, with no fault. An own credit now counts as a write: it passes votes that have not left, and waits for the others. Prepares wait behind it, so it does not starve.
 
+With 32 callers crediting one counter as a guest, and syncs of 1 ms, both programs made about 4,200 commits a second. Eight more callers then credited it in its own partition:
+
+| | Guest credits a second | Own credits a second | Longest call |
+|---|---|---|---|
+| 0.7.0 | 4,227 | 1,904 | 18 ms |
+| With the rule | 3,535 | 888 | 17 ms |
+
+So an own credit takes as long as a guest's, and nothing starves. That is one run of each, on three cores of a crowded machine.
+
 Two held credits of different homes still reach the feed in either order. To order them, a guest would wait for the earlier one's home, and one stalled shard would stop every trade that pays a fee.
 
 ## The simulator
