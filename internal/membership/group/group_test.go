@@ -1,6 +1,7 @@
 package group
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -241,7 +242,7 @@ func TestGroupOfOne(t *testing.T) {
 }
 
 // replace swaps old for a new member, as an operator would.
-func (w *world) replace(old *member, address string) {
+func (w *world) startComer(old *member, address string) {
 	old.stop()
 	comer := &member{world: w, address: address, disk: vfs.NewCrashableMem()}
 	w.mu.Lock()
@@ -252,6 +253,10 @@ func (w *world) replace(old *member, address string) {
 	w.mu.Unlock()
 	slices.Sort(comer.peers)
 	comer.start()
+}
+
+func (w *world) replace(old *member, address string) {
+	w.startComer(old, address)
 	for range 10 {
 		leader, _ := w.roles()
 		g := leader.running()
@@ -260,6 +265,33 @@ func (w *world) replace(old *member, address string) {
 		}
 	}
 	w.Fatalf("cannot replace %s", old.address)
+}
+
+// Until Raft has left its joint step, a quorum needs both of the old members that are left.
+func TestAReplacementDoesNotSucceedHalfway(t *testing.T) {
+	forgetful(t, 3, func(w *world, _ func(*member) *vfs.MemFS) {
+		leader, followers := w.roles()
+		old, g := followers[0], leader.running()
+		w.startComer(old, "m3:1")
+		w.block(func(_, to, path string) bool {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			return to == followers[1].address && path == messagesPath && len(g.members.VotersOutgoing) > 0
+		})
+		ctx, cancel := context.WithTimeout(w.Context(), 5*time.Second)
+		defer cancel()
+		if err := g.PrepareReplacement(ctx, old.address, "m3:1"); err != nil {
+			w.Fatal(err)
+		}
+		if g.Replace(ctx, old.address, "m3:1") == nil {
+			w.Fatal("the replacement succeeds while the group cannot lose a member")
+		}
+		w.heal()
+		w.mustCommit()
+		if err := g.Replace(w.Context(), old.address, "m3:1"); err != nil {
+			w.Fatal(err)
+		}
+	})
 }
 
 func TestOldDiskFindsMembersThatItNeverKnew(t *testing.T) {

@@ -69,7 +69,8 @@ func (g *Group) proposeReplacement(oldAddress, newAddress string, changed func(R
 	defer g.mu.Unlock()
 	switch {
 	case changed(g.roster):
-		return true, nil
+		// Until Raft has left its joint step, a quorum needs most of the old members too.
+		return len(g.members.VotersOutgoing) == 0, nil
 	case g.node == nil || g.node.BasicStatus().RaftState != raft.StateLeader:
 		return false, ErrNotLeader
 	case g.roster.id(oldAddress) == 0 || newAddress != oldAddress && g.roster.id(newAddress) != 0:
