@@ -49,6 +49,13 @@ An added shard that no memo knows to have opened needs no witness. It owns nothi
 
 A copy that has taken part in a chain and has no memo raises the alarm, whatever its node has run since. It is judged once in a session, so that a node which rejoins and later leaves raises none.
 
+The first version raised a false alarm for a current copy that had lost its memos, which a scripted simulation showed. A copy from after a recorded rift is now exempt.
+
+## Found on the way
+
+- **Seed 1887, of the first 3,000.** After a rebuild, a joiner whose database was older than its chain's trimmed table counted as a second history, because its chain had kept running. It was the same chain, so the shard waited for a choice that did not exist. `TestAJoinerWithAnOldDatabaseIsNoRivalOfItsOwnRunningChain` has the rule.
+- **`TestReplaceMember` found no leader once, at a load of 300.** It had stopped the leader 35 ms after `replace-member` succeeded. The command returned during Raft's joint step, in which a quorum needs both old members that are left. That is the likely cause, and `TestAReplacementDoesNotSucceedHalfway` shows the early success. The command now waits for the step's end.
+
 ## What no program can cure
 
 - The service and the source go back, and every node that is heard has missed the move, or has gone back too. Every running byte then equals that of a power cut at the time of the copy.
