@@ -38,7 +38,7 @@ func TestNamedIDsEndAndMoveWithTheirRealm(t *testing.T) {
 	attempt := s.with(fmt.Sprintf(`{"partition":"old","id":"ann/3","began_at_ms":%d,"ops":[{"key":"k","add":1}]}`, time.Now().UnixMilli()))
 	attempt.ok("txn")
 	s.prints("forgot 3 IDs\n", "forget-ids", "old", "--prefix", "ann/")
-	attempt.fails(tooOld, "has forgotten IDs", "txn")
+	attempt.fails(tooOld, "was forgotten", "txn")
 	pay("4", "old", "ann/1")
 	pay("3", "old", "bob/1")
 	pay("1", "new", "ann/1")

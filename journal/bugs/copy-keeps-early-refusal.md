@@ -6,8 +6,8 @@
 
 **Cause.** `planMissing` dropped each ID that had a row, without comparing the two.
 
-**Fix.** The command names each such ID. The cluster's outcome stays, as in an import: both outcomes have been given by then, and a client may have acted on either. So the ID still denies an effect that is there.
+**Fix.** The command names each such ID. The cluster's outcome stays, as in an import: both outcomes have been given by then, and a client may have acted on either. So the ID still denies an effect that is there. Since then [an applied outcome replaces a refusal](../refills-and-imports.md).
 
-**Test.** `TestACopyNamesTheIDsThatKeepAnotherOutcome`.
+**Test.** `TestAnAppliedOutcomeThatComesWithItsKeysReplacesOnlyARefusal`.
 
 **Cost.** None.

@@ -6,4 +6,4 @@
 
 **Fix.** It also finds the ranges that were given to an open shard which does not have them. The status now says which shards are `moving`, since a range that is only on its way must not pass for lost.
 
-**Test.** `TestARefillEndsWhileAnEarlierOneHasLeftAHomeWithoutAShard`. It costs one optional field of the status.
+**Test.** `TestTwoRefillsSplitNoCommitWhoseHomeHasMoved`, in which the first refill now fills that range, and `TestTheCopyThatARefillAdvisesBringsTheIDs`. It costs one optional field of the status.
