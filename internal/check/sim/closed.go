@@ -25,8 +25,8 @@ func (s *state) isClosed(partition []byte) bool { return s.doors[string(partitio
 
 // isClosedTo reports whether a reply says that a partition is closed. It must if the call's own is.
 func (d *database) isClosedTo(in *state, call *wire.Request, got *wire.Outcome) bool {
-	closed, says := in.isClosed(call.Partition), got.Reason == wire.ReasonNotRestored
-	if closed && got.Status != wire.Retryable || says && !closed && (!call.Spans || d.restoreGap == 0) {
+	closed, says := in.ceded || in.isClosed(call.Partition), got.Reason == wire.ReasonNotRestored
+	if closed && got.Status != wire.Retryable || says && !closed && (!call.Spans || d.restoreGap == 0 && d.counts[Cessions] == 0) {
 		d.failf("%v gives a call in %s the outcome %+v, and the partition is closed (%v)", d.peer, call.Partition, got, closed)
 	}
 	return says

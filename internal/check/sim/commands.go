@@ -45,7 +45,7 @@ func (w *world) sendRecord(s *shard, to *node, record store.Record) {
 		if p.logf("%v commits a %T of shard %d at %v (%v)", p.peer, record, s.id, after.At, err); err != nil {
 			return
 		}
-		if c := s.everCommitted[after.At]; c == nil || c.after.frozen != after.Origin.Frozen || c.after.switches != after.Origin.Switches {
+		if c := s.everCommitted[after.At]; c == nil || c.after.frozen != after.Origin.Frozen || c.after.ceded != after.Origin.Ceded || c.after.switches != after.Origin.Switches {
 			p.failf("%v says that shard %d has committed %+v, which the model has not", p.peer, s.id, after)
 		}
 	})
@@ -54,7 +54,7 @@ func (w *world) sendRecord(s *shard, to *node, record store.Record) {
 func (w *world) sendCommand(s *shard, to *node) {
 	switch w.random.IntN(6) {
 	case 0:
-		w.sendSwitch(s, to, store.Freeze)
+		w.sendSwitch(s, to, s.newest().nextFreeze())
 		w.after(w.upTo(2*tick), func() { w.thaw(s) })
 	case 1:
 		w.sendRecord(s, to, new(store.ComputeChecksum))
@@ -74,7 +74,9 @@ func (w *world) sendSwitch(s *shard, to *node, kind store.SwitchKind) {
 
 // thaw ends a freeze, if there is one, and reports whether there was.
 func (w *world) thaw(s *shard) bool {
-	if s.newest().frozen {
+	if s.newest().ceded {
+		w.takeBack(s)
+	} else if s.newest().frozen {
 		w.sendSwitch(s, s.heads[len(s.heads)-1], store.Thaw)
 	}
 	return s.newest().frozen
@@ -105,12 +107,9 @@ func (p *process) backUp(s *shard) {
 // followRecord does to the model what a record must do. A new kind of record needs a case here.
 func (d *database) followRecord(x *execution, record store.Record, now *store.Now, payload []byte) {
 	switch r := record.(type) {
-	case nil, *store.ComputeChecksum, *store.KeepCut:
+	case nil, *store.ComputeChecksum, *store.KeepCut, *store.SetSlot:
 	case *store.Switch:
-		if r.After == x.after.switches {
-			x.after.frozen, x.after.switches = r.Kind == store.Freeze, r.After+1
-			d.counts[Switches]++
-		}
+		d.followSwitch(x.after, r)
 	case *store.SetFeed:
 		x.after.feed = r.On()
 	case *store.LockStep:

@@ -10,6 +10,7 @@ import (
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/feed"
@@ -32,7 +33,7 @@ func (w *world) drawFeed() *store.SetFeed {
 	return &store.SetFeed{Settings: changes.Settings{Keep: keep, KeepValues: keep, Size: pick[int64](w.random, 500, 5000, 1<<30)}}
 }
 
-// consume has a consumer read on. It turns the feed on, and now and then off.
+// consume has a consumer read on. It turns the feed on, and now and then off, and gives archives their slots.
 func (w *world) consume(s *shard, head *node) {
 	switch {
 	case !w.faulty:
@@ -41,6 +42,9 @@ func (w *world) consume(s *shard, head *node) {
 		w.sendRecord(s, head, w.drawFeed())
 	case w.chance(0.005):
 		w.sendRecord(s, head, pick(w.random, w.drawFeed(), new(store.SetFeed)))
+	case s.newest().level >= release.Level3 && w.chance(0.02):
+		slot := changes.Slot{Archive: pick[changes.ArchiveID](w.random, "one", "other"), Time: pick(w.random, 0, int64(s.newest().time))}
+		w.sendRecord(s, head, &store.SetSlot{Slot: slot})
 	}
 	founder := w.shards[int(s.id)%w.cluster.Shards]
 	if founder.consumer == nil {

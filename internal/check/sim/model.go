@@ -34,6 +34,7 @@ type state struct {
 	level    release.Level
 	time     ids.Millis
 	frozen   bool
+	ceded    bool
 	switches uint64
 	// ranges has no versions.
 	ranges   cluster.RangeTable

@@ -139,7 +139,7 @@ func (w *world) forgetLostIDs(s *shard, in *state) {
 
 // turnsAway reports whether a reply is a shard's word that it does not answer for the partition. It must be that if the state lacks it.
 func (d *database) turnsAway(in *state, call *wire.Request, got *wire.Outcome) bool {
-	if d.moveGap == 0 {
+	if d.moveGap == 0 || in.ceded && got.Reason == wire.ReasonNotRestored {
 		return false
 	}
 	doubted, owned := d.doubt != 0 && d.doubt != in.surveyed, d.owns(d.shard, in, cluster.HashOfBytes(call.Partition))
