@@ -47,6 +47,11 @@ func TestAPromotionClosesTheOldClusterUntilItIsTakenBack(t *testing.T) {
 	old.restart(t)
 	old.demandCeded(t)
 
+	for _, command := range [][]string{{"export", "-"}, {"changes", "clock"}} {
+		if out := old.run(command...); !strings.Contains(out, "ticks") {
+			t.Errorf("%v of the old cluster gives %q", command, out)
+		}
+	}
 	salvaged, copied := newSite(t), t.TempDir()
 	old.run("backup", copied)
 	if salvaged.run("restore", copied); salvaged.ticks() != ticks {
