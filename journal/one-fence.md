@@ -31,6 +31,8 @@ The trial let it write an erasure's mark, which ends after an hour, and relied o
 
 Level 1 left no mark at an ID's end, and level 2 dropped marks without raising the earliest call. So a shard's first entry of level 3 raises that past the shard's last time, and so does the restore of an older backup. Every replica derives it from the entry's level. A record would have had to precede every kind of entry, and an idle shard's first call would have been judged without it. A shard that begins at level 3 has no earlier time, and raises nothing.
 
+That first broke the replay of old expiring IDs. A raised earliest call was taken for a sign of a partition's restore, and an ID past its window by an hour was then too old, in case its tombstone had ended. That rule was older than the one by which a tombstone's end moves the window's edge, and is deleted.
+
 No program can stop an undated repeat of an ID that went below level 2, since nothing of it is stored.
 
 ## A partition's own credit

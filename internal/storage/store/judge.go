@@ -100,7 +100,7 @@ func (x *execution) outcomeOf(r *request, row *wire.Value) (o ids.Outcome, err e
 	}
 	guests := guestsIn(verdict)
 	o.Stamp, o.OtherBody, o.Hidden = stampIn(verdict), !answers(verdict, &r.Request), guests != nil && !x.view.call.maySee(r, guests)
-	if o.MayBeUndone = x.overlay.meta.mayBeUndone(r, verdict); o.MayBeUndone {
+	if x.overlay.meta.mayBeUndone(r, verdict) {
 		o.Undone, err = x.hasTombstone(r)
 	}
 	return o, err

@@ -13,6 +13,9 @@ import (
 // The verdict of an expiring ID can be neither changed nor removed. So the restore of a partition leaves a tombstone for
 // each whose commit it has undone, and the ID no longer answers that it was applied. Like a mark, that is a row among the named IDs.
 
+// tombstoneSlack is for how long a tombstone outlasts its ID's window.
+const tombstoneSlack = ids.Millis(time.Hour / time.Millisecond)
+
 // tombstoneVerdict is one that no call leaves.
 var tombstoneVerdict = appendVerdict(nil, &wire.Request{Kind: wire.KindUpdate}, &wire.Outcome{Status: wire.TooOld, Reason: wire.ReasonCancelled})
 
@@ -61,7 +64,7 @@ func tombstoneName(partition, id []byte) []byte {
 }
 
 func tombstoneEnd(at ids.Millis, window time.Duration) ids.Millis {
-	return at + ids.Millis(window.Milliseconds()) + ids.TombstoneSlack
+	return at + ids.Millis(window.Milliseconds()) + tombstoneSlack
 }
 
 // mayBeUndone spares most replays a read. A restore that leaves tombstones moves the earliest call past the time of every ID that has run.

@@ -1,17 +1,10 @@
 package ids
 
-import (
-	"time"
-
-	"example.com/catena/internal/base/wire"
-)
+import "example.com/catena/internal/base/wire"
 
 // An ID can end or be forgotten while an attempt of its call is on its way. All attempts of a call have the same
 // beginning, and one that finds no outcome runs only if that is past the name's fence, which never moves back.
 // That follows from the shard's state alone, so neither a clock nor the keep that a repeat asks for can let a call run twice.
-
-// TombstoneSlack is for how long the tombstone of an undone commit outlasts its ID's window.
-const TombstoneSlack = Millis(time.Hour / time.Millisecond)
 
 // Call is what matters of a commit, an update, a resolve or a peek.
 type Call struct {
@@ -55,8 +48,8 @@ type Outcome struct {
 	TooOld bool
 	// OtherBody says that it is that of another request, and Hidden that the caller may not read all its partitions.
 	OtherBody, Hidden bool
-	// MayBeUndone says that the restore of a partition has come after it, and Undone that it has a tombstone.
-	MayBeUndone, Undone bool
+	// Undone says that the restore of its partition has left a tombstone. When that ends, Edge passes the ID.
+	Undone bool
 }
 
 // Answer is what a shard does with a call.
@@ -163,9 +156,6 @@ func judgeRepeat(c *Call, s *State) (ruling Ruling) {
 	case ruling.Answer != Run:
 	case o.OtherBody:
 		ruling.Answer = OtherBody
-	case o.MayBeUndone && c.Began+s.Window+TombstoneSlack < s.Time:
-		// The window's edge stands still while a shard is down, so an ID can outlast its tombstone.
-		ruling.Answer = Expired
 	case o.Undone:
 		ruling.Answer = Undone
 	case o.Hidden:

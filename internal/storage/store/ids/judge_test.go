@@ -54,9 +54,8 @@ func TestJudge(t *testing.T) {
 		{"one with a stand-in", expiring(resolve, noon), State{StandIn: true}, Ruling{Answer: Copied}},
 		{"another body", expiring(commit, noon), recorded(Outcome{OtherBody: true}), Ruling{Answer: OtherBody}},
 		{"a guest out of sight", expiring(peek, noon), recorded(Outcome{Hidden: true}), Ruling{Answer: Hidden}},
-		{"a commit that a restore has left", expiring(commit, noon), recorded(Outcome{MayBeUndone: true}), Ruling{Answer: Replay}},
-		{"one that it has undone", expiring(commit, noon), recorded(Outcome{MayBeUndone: true, Undone: true}), Ruling{Answer: Undone}},
-		{"one whose tombstone may have gone", expiring(commit, noon-2*hour), recorded(Outcome{MayBeUndone: true}), Ruling{Answer: Expired}},
+		{"a commit that a restore has undone", expiring(commit, noon), recorded(Outcome{Undone: true}), Ruling{Answer: Undone}},
+		{"a repeat past the window, while the edge stands still", expiring(commit, noon-9*hour), State{Recorded: true, Earliest: noon}, Ruling{Answer: Replay}},
 
 		{"a new name", dated(commit, noon, 0), State{}, Ruling{Answer: Run}},
 		{"a new name, undated", undated(commit), State{Earliest: noon}, Ruling{Answer: Run}},
