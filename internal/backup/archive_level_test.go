@@ -73,16 +73,16 @@ func TestLevel1TakesNothingThatHasLeftLevel2(t *testing.T) {
 	archiver.stop()
 	old.KillAll()
 
-	fresh.refuses("needs level 2", "restore", plain)
-	fresh.refuses("needs level 2", "restore", dir)
+	fresh.refuses(fmt.Sprint("needs level ", release.Highest), "restore", plain)
+	fresh.refuses(fmt.Sprint("needs level ", release.Highest), "restore", dir)
 	if fresh.run("restore", dir, "--at", stamp(at)); fresh.ticks() != before {
 		t.Errorf("a restore to before the upgrade has %d ticks of %d", fresh.ticks(), before)
 	}
-	left.spawn("restore", "--follow", dir).awaitNote("needs level 2")
+	left.spawn("restore", "--follow", dir).awaitNote(fmt.Sprint("needs level ", release.Highest))
 	if left.run("promote", "--without-archive", "--accept-loss"); left.ticks() != before {
 		t.Errorf("the standby that stays at level 1 has %d ticks of %d", left.ticks(), before)
 	}
-	follower.awaitNote("needs level 2")
+	follower.awaitNote(fmt.Sprint("needs level ", release.Highest))
 	upgraded.run("upgrade")
 	follower.awaitNote("the standby goes on")
 	if upgraded.run("promote", "--without-archive", "--accept-loss"); upgraded.ticks() != after {
