@@ -35,7 +35,7 @@ func (s shell) benchOfEnoughCalls(line string) (out string) {
 }
 
 func TestBench(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	c, _ := smallCluster(t, 3)
 	for line, kinds := range map[string]string{
 		"trade --realm-skew 1 --hot-spot 0.3 --hot-spot-every 50ms --refusals 0.3 --retries 0.3 --named-ids": "trade retry",

@@ -106,7 +106,7 @@ func TestARollingRestartCausesNoClientError(t *testing.T) {
 	t.Parallel()
 	for name, nodes := range map[string]int{"with a spare node": 4, "with no spare node": 3} {
 		t.Run(name, func(t *testing.T) {
-			testcluster.Parallel(t)
+			testcluster.Long(t)
 			c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: nodes, Shards: 8}, TLS: true})
 			s := asAdmin(t, c)
 			load := startLoadWithin(s, patience)

@@ -63,7 +63,7 @@ func (s shell) postJSON(url, body string) string {
 }
 
 func TestAFullClusterSaysSoAndTakesANewNode(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	c := testcluster.New(t, testcluster.Options{
 		Binary: testcluster.Binary(t, "faults"), Settings: launch.Settings{Nodes: 3, Shards: 8}, Prepare: giveDisk(t, 0),
 	})

@@ -14,7 +14,7 @@ import (
 )
 
 func TestASourceThatWentBackWithTheServiceStopsAtTheHaltAndNamesItsLoss(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	// A failover in the lost history would leave the new nodes an epoch that the old folders lack, and the rebuild would wait for accept-loss.
 	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 1}, MemberFlags: testcluster.PatientService})
 	s := &site{shell: newShell(t, c.Address()), Cluster: c}

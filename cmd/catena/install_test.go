@@ -48,7 +48,7 @@ func (s shell) checkLinks(dir string) {
 }
 
 func TestInstalledProgramsRunOutsideTheCheckout(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has static programs")
 	}

@@ -70,8 +70,11 @@ func (s shell) must(err error) {
 	}
 }
 
+var commandAttributes *syscall.SysProcAttr
+
 func (s shell) command(args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(s.ctx, testcluster.Binary(s.T), args...)
+	cmd.SysProcAttr = commandAttributes
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "CATENA_") })
 	cmd.Env, cmd.Stdin = append(cmd.Env, "CATENA_CLUSTER="+s.cluster), strings.NewReader(s.stdin)
 	if n := s.network(); n.Secure() {

@@ -3,7 +3,6 @@ package main
 import (
 	"archive/zip"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -33,7 +32,6 @@ type site struct {
 }
 
 func newSite(t *testing.T, nodes int) *site {
-	t.Parallel()
 	c, s := smallCluster(t, nodes)
 	return &site{shell: s, Cluster: c}
 }
@@ -86,14 +84,7 @@ func (s *site) startEach(processes ...*testcluster.Process) {
 // awaitStatus polls as an operator would, through the nodes.
 func (s *site) awaitStatus(what string, holds func(*admin.Status) bool) *admin.Status {
 	s.Helper()
-	status, err := s.Wait(s.ctx, func(status *admin.Status) error {
-		if !holds(status) {
-			return errors.New("waited in vain until " + what + ": " + status.Problem)
-		}
-		return nil
-	})
-	s.must(err)
-	return status
+	return s.AwaitStatus(s.ctx, s.T, what, holds)
 }
 
 func (s *site) awaitReports(nodes int) {
@@ -132,6 +123,7 @@ func (s *site) checkIntact() {
 }
 
 func TestRebuildAfterTwoOfThreeHostsAreLost(t *testing.T) {
+	testcluster.Parallel(t)
 	s := newSite(t, 3)
 	s.pay(1)
 	id, nodes, members := s.status().Cluster, s.Nodes(), s.Members()
@@ -158,6 +150,7 @@ func TestRebuildAfterTwoOfThreeHostsAreLost(t *testing.T) {
 }
 
 func TestRebuildUnderRunningNodesAfterAllMembersAreEmptied(t *testing.T) {
+	testcluster.Long(t)
 	s := newSite(t, 4)
 	s.pay(1)
 	client, err := catena.NewClient(s.Address(), nil)
@@ -186,8 +179,10 @@ func TestRebuildUnderRunningNodesAfterAllMembersAreEmptied(t *testing.T) {
 }
 
 func TestRebuildAfterAllMembersGoBackToAnOlderCopy(t *testing.T) {
+	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		t.Run("nodes restart="+strconv.FormatBool(restart), func(t *testing.T) {
+			testcluster.Long(t)
 			s := newSite(t, 5)
 			s.pay(1)
 			copies := t.TempDir()
@@ -217,6 +212,7 @@ func TestRebuildAfterAllMembersGoBackToAnOlderCopy(t *testing.T) {
 }
 
 func TestRebuildAfterEveryProcessMovesToANewAddress(t *testing.T) {
+	testcluster.Long(t)
 	s := newSite(t, 3)
 	s.pay(1)
 	s.KillAll()
@@ -232,6 +228,7 @@ func TestRebuildAfterEveryProcessMovesToANewAddress(t *testing.T) {
 }
 
 func TestRebuildWaitsForAStoppedNodeAlsoWhereChainsHaveKeptRunning(t *testing.T) {
+	testcluster.Parallel(t)
 	s := newSite(t, 5)
 	s.pay(1)
 	before := s.status()
@@ -253,6 +250,7 @@ func TestRebuildWaitsForAStoppedNodeAlsoWhereChainsHaveKeptRunning(t *testing.T)
 
 // No folder shows that it is an older copy, so nodes that have restarted cannot prove that their chain was the last.
 func TestRebuildAfterAPowerCutWaitsForAStoppedNodeOrTheOperator(t *testing.T) {
+	testcluster.Long(t)
 	s := newSite(t, 5)
 	s.pay(1)
 	late := slices.MinFunc(s.status().Nodes, func(a, b admin.Node) int { return a.Replicas - b.Replicas }).Name
@@ -272,6 +270,7 @@ func TestRebuildAfterAPowerCutWaitsForAStoppedNodeOrTheOperator(t *testing.T) {
 
 // The folder is that of node1 of three, with four shards, killed after the first round.
 func TestRebuildFromAFolderOfRelease020(t *testing.T) {
+	testcluster.Parallel(t)
 	s := newSite(t, 3)
 	s.wipe(s.All()...)
 	folder, err := zip.OpenReader("testdata/node-0.2.0.zip")
@@ -307,6 +306,7 @@ func (s *site) awaitRefusal(node *testcluster.Process, words string) {
 }
 
 func TestRebuildDoesNotCountARemovedNodeForOneThatIsMissing(t *testing.T) {
+	testcluster.Parallel(t)
 	s := newSite(t, 4)
 	s.pay(1)
 	nodes, removed := s.Nodes()[:3], s.Nodes()[3]
@@ -328,6 +328,7 @@ func TestRebuildDoesNotCountARemovedNodeForOneThatIsMissing(t *testing.T) {
 }
 
 func TestRebuildDoesNotCountANodeThatWasOffAtItsRemoval(t *testing.T) {
+	testcluster.Parallel(t)
 	s := newSite(t, 4)
 	s.pay(1)
 	nodes, removed := s.Nodes()[:3], s.Nodes()[3]
@@ -351,7 +352,7 @@ func TestRebuildDoesNotCountANodeThatWasOffAtItsRemoval(t *testing.T) {
 
 // The old node's folder is sound, and names no later chain. The bystander has never held the shard.
 func TestARebuildKeepsWhatOnlyARunningNodesMapKnows(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Replicas: 1, Shards: 1}})
 	s := &site{shell: newShell(t, c.Address()), Cluster: c}
 	holder := func() *testcluster.Process {
@@ -398,6 +399,7 @@ func TestARebuildKeepsWhatOnlyARunningNodesMapKnows(t *testing.T) {
 }
 
 func TestARebuildKeepsTheAlarmForWritesThatWereSetAside(t *testing.T) {
+	testcluster.Parallel(t)
 	s := newSite(t, 3)
 	s.pay(1)
 	node := s.Nodes()[0]

@@ -69,7 +69,7 @@ func (s shell) offer(c watched, args string) []string {
 }
 
 func TestAShardWaitsForALateNodeWithTheNewestWrite(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	c, s := restartWithOldCopies(t)
 	time.Sleep(40 * time.Second)
 	s.fails(retryable, "nothing happened", "get", "realm", "key", "--timeout", "300ms")

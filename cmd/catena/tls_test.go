@@ -34,7 +34,7 @@ func tlsCluster(t *testing.T) *testcluster.Cluster {
 }
 
 func TestATLSClusterUnderLoad(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	c := tlsCluster(t)
 	load := startLoad(asAdmin(t, c).as(c.Certs(), transport.Writer))
 	for name, test := range map[string]func(shell, *testcluster.Cluster){
@@ -248,7 +248,7 @@ func TestATLSClientIsToldThatAServerIsPlain(t *testing.T) {
 
 // The steps are those of docs/security.md.
 func TestTheCAIsReplacedWithoutARestart(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	c := tlsCluster(t)
 	s, next := asAdmin(t, c), certs.Local(t.TempDir())
 	load := startLoadWithin(s, patience)

@@ -82,7 +82,7 @@ func exportedKeys(s shell, dir string) []string {
 func sortedLines(text string) []string { return slices.Sorted(strings.Lines(text)) }
 
 func TestAKilledClusterOfEachReleaseOpensWhole(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	for _, release := range releases {
 		t.Run(release, func(t *testing.T) { openKilledCluster(t, release) })
 	}

@@ -46,7 +46,7 @@ func TestAnArchiveThatLosesItsFullBackupTakesAnother(t *testing.T) {
 }
 
 func TestAnArchiveThatCannotBeRestoredSaysSoAndHeals(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	old, dir, archiver := archived(t, 1)
 	removeLast := func(pattern string) {
 		files := must(filepath.Glob(filepath.Join(dir, pattern)))

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAnArchiveFollowsRangesThatMove(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	old, dir := start(t, launch.Settings{Nodes: 3, Shards: 2}), filepath.Join(t.TempDir(), "archive")
 	old.run("feed", "--keep", "1h")
 	stop := market(t, old)

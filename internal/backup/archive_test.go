@@ -102,7 +102,7 @@ func (s *site) ticks() int64 { return must(s.client.Get(s.t.Context(), "clock", 
 func stamp(at time.Time) string { return at.Format(time.RFC3339Nano) }
 
 func TestAnArchiveGivesAWholeStateAtAnyTimeThroughFailures(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	store, old := teststore.Start(t), start(t, launch.Settings{Nodes: 4, Shards: 6})
 	old.run("feed", "--keep", "1h")
 	target := []string{"s3://backups/archive", "--s3-endpoint", store.Endpoint}
@@ -170,7 +170,7 @@ func TestAnArchiveGivesAWholeStateAtAnyTimeThroughFailures(t *testing.T) {
 }
 
 func TestAStandbyKeepsUpThroughFailuresUntilItIsPromoted(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	old, s := start(t, launch.Settings{Nodes: 3, Shards: 4}), start(t, launch.Settings{Nodes: 3, Shards: 3, AwaitRestore: true})
 	dir := filepath.Join(t.TempDir(), "archive")
 	old.refuses("needs the change feed", "backup", "--follow", dir)

@@ -12,11 +12,13 @@ import (
 	"testing"
 
 	"example.com/catena"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/store"
 )
 
 func TestExportAndImport(t *testing.T) {
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 3, Shards: 4})
 	old.commit(catena.NewTxn("forms").SetCounter("least", math.MinInt64).Put("empty", nil).
 		Put("text", []byte("é <\"\n\x00")).Put("\xff", []byte{0xfe, 1}))
@@ -89,6 +91,7 @@ func (s *site) sortedExport() string {
 }
 
 func TestImportTakesOnlyAWholeStream(t *testing.T) {
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 3, Shards: 1})
 	s.commit(catena.NewTxn("p").Add("a", 1).Add("b", 2).Add("c", 3))
 	lines := slices.Collect(strings.Lines(s.run("export")))
@@ -118,6 +121,7 @@ func TestImportTakesOnlyAWholeStream(t *testing.T) {
 const exitInvalid = 8
 
 func TestOverwriteLeavesEqualKeysAlone(t *testing.T) {
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 3, Shards: 1})
 	version := s.commit(catena.NewTxn("p").Add("equal", 1).Add("other", 1)).Version
 	lines := `{"key":"equal","counter":1}` + "\n" + `{"key":"other","counter":2}` + "\n" + `{"key":"new","counter":3}`

@@ -16,6 +16,7 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/store"
@@ -117,7 +118,7 @@ func (s *site) paid(partition string) (at string) {
 }
 
 func TestACopyErasesNothing(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, dir, _ := archived(t, 1)
 	s.paid("source")
 	copying := s.restoreUpTo(takes, dir, "--partition", "source", "--as", "new")
@@ -139,7 +140,7 @@ func TestACopyErasesNothing(t *testing.T) {
 }
 
 func TestACopyThatFailsLeavesItsPartitionEmptyAndOpen(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, dir, _ := archived(t, 1)
 	s.paid("source")
 	copying := s.restoreUpTo(opens, dir, "--partition", "source", "--as", "new")
@@ -151,7 +152,7 @@ func TestACopyThatFailsLeavesItsPartitionEmptyAndOpen(t *testing.T) {
 }
 
 func TestRivalRestoresOpenNoPartOfAPartitionAndClaimNoSuccess(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, dir, _ := archived(t, 1)
 	rewind := []string{dir, "--partition", "realm", "--at", s.paid("realm")}
 	late := s.restoreUpTo(takes, rewind...)
@@ -173,7 +174,7 @@ func TestRivalRestoresOpenNoPartOfAPartitionAndClaimNoSuccess(t *testing.T) {
 }
 
 func TestAClosedPartitionShowsAndCanBeReopened(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, dir, _ := archived(t, 1)
 	rewind := []string{dir, "--partition", "realm", "--at", s.paid("realm")}
 	unchanged := s.restoreUpTo(waits, rewind...)
@@ -206,7 +207,7 @@ func TestAClosedPartitionShowsAndCanBeReopened(t *testing.T) {
 }
 
 func TestReopenLeavesANewClusterFitForARestore(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	old.commit(catena.NewTxn("realm").Add("gold", 1))
@@ -217,7 +218,7 @@ func TestReopenLeavesANewClusterFitForARestore(t *testing.T) {
 }
 
 func TestReopenCallsOffALockThatIsOnItsWay(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	seen := s.commit(catena.NewTxn("realm").Add("gold", 1)).Version
 	s.run("reopen", "realm")
@@ -228,7 +229,7 @@ func TestReopenCallsOffALockThatIsOnItsWay(t *testing.T) {
 }
 
 func TestARestoreGoesOnAfterAGapOnlyIfItsLockHasStoodThroughout(t *testing.T) {
-	t.Parallel()
+	testcluster.Long(t)
 	s, dir, archiver := archived(t, 1)
 	rewind := map[string][]string{}
 	for _, partition := range []string{"closed", "reopened"} {

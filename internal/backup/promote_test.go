@@ -35,7 +35,7 @@ func TestAllPromotionsOfAStandbyPrintOneTime(t *testing.T) {
 }
 
 func TestAStandbyIsNotOpenedBesideAClusterThatTakesWrites(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	old, dir, archiver := archived(t, 2)
 	s, second := newSite(t), newSite(t)
 	s.follow(dir)

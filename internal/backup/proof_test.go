@@ -82,7 +82,7 @@ func TestAStandbyDoesNotSkipAnEntryThatWasWrittenAnew(t *testing.T) {
 }
 
 func TestARestoreAtLevel1AppliesNoCountToEntriesThatWereWrittenAnew(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	// Three waves have more sections than one job takes.
 	const shards = 32
 	old := startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: shards}, Prepare: atLevel(release.Level1)})

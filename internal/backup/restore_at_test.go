@@ -17,7 +17,7 @@ import (
 )
 
 func TestAnInterruptedRestoreKeepsItsBackupAndItsAim(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	store, old := teststore.Start(t), start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	with := func(args ...string) []string {
 		return slices.Concat(args, []string{"s3://backups/archive", "--s3-endpoint", store.Endpoint})

@@ -200,7 +200,7 @@ func pipeSecondRead(t *testing.T, path string, second func(io.Writer)) (repair f
 }
 
 func TestInterruptedRestoreCarriesOn(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	old := start(t, launch.Settings{Nodes: 3, Shards: 2})
 	other := old.backup()
 	fill(old, 32)

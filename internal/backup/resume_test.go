@@ -116,7 +116,7 @@ func gate(store *teststore.Store, method string, n int64) (reached <-chan struct
 }
 
 func TestNodesUseAStoreThemselvesThroughEveryInterruption(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	store, old := teststore.Start(t), start(t, launch.Settings{Nodes: 4, Shards: 6})
 	fill(old, 12)
 	want, flags := old.records(), []string{"s3://backups/friday", "--s3-endpoint", store.Endpoint}

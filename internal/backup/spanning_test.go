@@ -103,7 +103,7 @@ func TestCopiesHaveNoHalfOfACommit(t *testing.T) {
 }
 
 func TestPartitionsOfOneTimeHaveNoHalfOfACommit(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	s, archive := start(t, launch.Settings{Nodes: 3, Shards: 5}), filepath.Join(t.TempDir(), "archive")
 	s.run("feed", "--keep", "1h")
 	stop := bazaar(t, s)

@@ -96,7 +96,7 @@ func stoppedMidRound(t *testing.T, level release.Level, shards int) (s *site, _ 
 // At level 1 nothing would show that the archive has lost the round's entries, and has them again in another order.
 // The standby has one shard, since one that has not begun the round has no count, and rightly reads the archive.
 func TestAStandbyWithoutSealsEndsABegunRoundWithWhatItHasStaged(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	s, store, with, files := stoppedMidRound(t, release.Level1, 1)
 	// The round's last files may have records of the next one too.
 	early := files[:len(files)/2]
@@ -112,7 +112,7 @@ func TestAStandbyWithoutSealsEndsABegunRoundWithWhatItHasStaged(t *testing.T) {
 }
 
 func TestAStandbyWhoseArchiveVanishesInARoundOpensAtTheTimeThatItNames(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	s, store, with, _ := stoppedMidRound(t, release.Highest, 6)
 	s.KillAll()
 	check(t, s.StartAll())

@@ -203,7 +203,7 @@ func TestABackupLeavesAHungHeadThatHasLeftTheChain(t *testing.T) {
 }
 
 func TestStalledShardsKeepNoOtherOfTheirHeadFrozen(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	const shards = 72
 	s := start(t, launch.Settings{Nodes: 3, Replicas: 2, Shards: shards})
 	s.run("wait")
@@ -243,7 +243,7 @@ func TestVerifyEndsWhateverHangs(t *testing.T) {
 }
 
 func TestABackupAndARestoreReserveTheirMemory(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	fill(old, 24)
 	heads := old.heads()
@@ -277,7 +277,7 @@ func TestABackupAndARestoreReserveTheirMemory(t *testing.T) {
 }
 
 func TestACommandThatPausesKeepsNoOtherWaitingAndMissesNothing(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	for i := range 6 {
 		s.commit(catena.NewTxn("p").Put(fmt.Sprint(i), make([]byte, wire.MaxValue)))

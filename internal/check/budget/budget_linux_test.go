@@ -15,6 +15,7 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/base/bytesize"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/check/testcluster"
@@ -309,6 +310,7 @@ func TestTheBudgetHoldsInTheUsualBuildToo(t *testing.T) {
 }
 
 func useTheUsualBuild(t *testing.T) {
+	testsize.Long(t)
 	t.Setenv("CGO_ENABLED", usualCgo)
 	// The tag only keeps the two builds apart.
 	*binary = testcluster.Binary(t, "usual")

@@ -14,6 +14,7 @@ import (
 )
 
 func TestANodeOfManyShardsThatReturnsUnderLoadFitsTheLeastBudget(t *testing.T) {
+	testcluster.Long(t)
 	r := startUnwatched(t, 96)
 	node := r.Nodes()[2]
 	const callers = 400

@@ -61,6 +61,10 @@ type rig struct {
 
 // start returns a cluster. When the test ends, every node must have kept to its budget, and must empty its ledger.
 func start(t *testing.T, memory bytesize.Size, settings launch.Settings) *rig {
+	// A test that sets the program does so for the whole package, and so runs alone.
+	if *binary == "" {
+		testcluster.Long(t)
+	}
 	r := &rig{T: t, Cluster: testcluster.New(t, testcluster.Options{
 		Binary: *binary, Settings: settings, NodeMemory: memory, MemberFlags: testcluster.PatientService,
 	})}

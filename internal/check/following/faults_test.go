@@ -13,6 +13,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
@@ -20,6 +21,7 @@ import (
 )
 
 func TestConsumersMissNothingThroughFailuresAndRepairs(t *testing.T) {
+	testsize.Long(t)
 	s := start(t, testcluster.Options{})
 	s.run("feed", "--keep", "1h")
 	realms := append(testcluster.PartitionsByShard("realm-", 4), testcluster.PartitionsByShard("guild-", 4)...)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
@@ -48,6 +49,7 @@ func TestAHeadThatIsCutOffDoesNotSayThatNothingIsNew(t *testing.T) {
 }
 
 func TestAHeadThatIsCutOffDoesNotTellTheArchiverThatItHasAll(t *testing.T) {
+	testsize.Long(t)
 	s := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 1}, MemberFlags: testcluster.PatientService})
 	s.run("feed", "--keep", "1h")
 	s.commit(catena.NewTxn("realm").Add("gold", 1))

@@ -48,7 +48,7 @@ func TestHandshakesWithAFrozenPeerDoNotPileUp(t *testing.T) {
 }
 
 func TestANodeThatIsTurnedAwayIsNotReady(t *testing.T) {
-	testcluster.Parallel(t)
+	testcluster.Long(t)
 	r := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 3}})
 	old := r.Nodes()[0]
 	answers := func(p *testcluster.Process, want string) func() bool {

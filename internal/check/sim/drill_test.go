@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/membership/group"
 	"example.com/catena/internal/replication/mesh"
 )
@@ -27,9 +28,7 @@ func runDrill(t *testing.T, o DrillOptions) (steps []Step) {
 }
 
 func TestDrillMeetsItsTargets(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes more than 10 s")
-	}
+	testsize.Long(t)
 	t.Parallel()
 	// Above 125 nodes heartbeats are spaced out, so failures are found by probes.
 	steps := runDrill(t, DrillOptions{Seed: 1, Nodes: 240, Shards: 480, PacketRate: 25000, LeaderDiesAfter: 100 * ms})
@@ -55,9 +54,7 @@ func TestDrillMeetsItsTargets(t *testing.T) {
 }
 
 func TestDrillReplaysAndFeelsTheLeadersLimit(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes more than 10 s")
-	}
+	testsize.Long(t)
 	t.Parallel()
 	o := DrillOptions{Seed: 2, Nodes: 48, Shards: 96}
 	free := runDrill(t, o)

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+
+	"example.com/catena/internal/base/testsize"
 )
 
 // Most runs keep next to nothing, so by default the collector would take a third of the time. The limit is for the large ones.
@@ -49,9 +51,7 @@ func TestFixedSeeds(t *testing.T) {
 }
 
 func TestLargeCluster(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes more than 10 s")
-	}
+	testsize.Long(t)
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 0))
 	large := drawSettings(random, Options{Nodes: 120, Shards: 600})

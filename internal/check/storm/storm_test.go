@@ -10,6 +10,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
@@ -32,6 +33,7 @@ func (c counting) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestACrowdGetsInAndSlowCallsDoNotMakeItDialAgain(t *testing.T) {
+	testsize.Long(t)
 	const clients, shards = 300, 3
 	t.Cleanup(testcluster.RemoveBuilds)
 	servers := testcluster.New(t, testcluster.Options{TLS: true, Settings: launch.Settings{Nodes: 3, Shards: shards}, MemberFlags: testcluster.PatientService})

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"example.com/catena/internal/base/testsize"
 )
 
 // Parallel is t.Parallel for a test that starts processes. It also waits for the test's turn.
@@ -39,9 +41,7 @@ func Parallel(t *testing.T) {
 // Long is Parallel for a test that takes more than about 10 s, which -short skips.
 func Long(t *testing.T) {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("takes more than 10 s")
-	}
+	testsize.Long(t)
 	Parallel(t)
 }
 

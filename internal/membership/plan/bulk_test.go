@@ -37,6 +37,7 @@ func forEachWeakNodeInBulk(t *testing.T, test func(*world, cluster.Gauge, *machi
 }
 
 func TestNodesMayFallBehindStallAndPauseInABulkLoad(t *testing.T) {
+	t.Parallel()
 	forEachWeakNodeInBulk(t, func(w *world, _ cluster.Gauge, weak *machine) {
 		w.run(time.Minute)
 		w.stallFor(weak, 600*ms)
@@ -47,6 +48,7 @@ func TestNodesMayFallBehindStallAndPauseInABulkLoad(t *testing.T) {
 }
 
 func TestABulkLoadDoesNotExcuseANodeThat(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		fault  func(*world, cluster.Gauge, *machine)
 		within time.Duration

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/membership/detect"
 )
 
@@ -117,6 +118,7 @@ func TestNewLeaderFinishesARepair(t *testing.T) {
 }
 
 func TestCutBetweenLiveNodes(t *testing.T) {
+	t.Parallel()
 	for a := range 3 {
 		w := newWorld(t, 6, 6, 12, Options{})
 		chain := w.chain(0)
@@ -236,6 +238,7 @@ func TestStallOfMostDisksEvictsOnlyOneThatLasts(t *testing.T) {
 }
 
 func TestRackFlap(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	w := newWorld(t, 120, 4, 600, Options{StandInGrace: 25 * time.Second})
 	rack := w.rack("rack1")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/testsize"
 )
 
 func (w *world) flap(machines []*machine, down, up time.Duration) {
@@ -19,6 +20,7 @@ func (w *world) flap(machines []*machine, down, up time.Duration) {
 }
 
 func TestAFlappingRackIsNoOverload(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	for _, size := range [][2]int{{9, 3}, {8, 2}, {40, 4}} {
 		for _, down := range []time.Duration{700 * ms, 1400 * ms, 5000 * ms} {

@@ -68,6 +68,7 @@ func TestTheWeakestNodeKeepsItsPlacesInAFlood(t *testing.T) {
 }
 
 func TestAFloodDoesNotExcuseANodeThat(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(*world, cluster.Gauge){
 		"stays slow after it": func(w *world, g cluster.Gauge) {
 			setPace(carrying(usualLoad, g, 0.2), w.floodWeakNode(g))
@@ -186,6 +187,7 @@ func TestTheWeakestLinkMayQueueForSecondsInABulkLoad(t *testing.T) {
 }
 
 func TestANodeThatIsTooWeakForALastingLoadIsReplaced(t *testing.T) {
+	t.Parallel()
 	w := pacedWorld(t, 5, 5, 2, Options{})
 	weak := w.floodWeakNode(cluster.Trip)
 	w.want(w.places(weak) > 0, "it has no place to lose")

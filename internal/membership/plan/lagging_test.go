@@ -37,6 +37,7 @@ func (w *world) ends(m *machine) (ends int) {
 }
 
 func TestANodeThatLagsTakesNoCallsForAMinute(t *testing.T) {
+	t.Parallel()
 	w, weak, _ := laggingWorld(t, func(*world) {})
 	w.want(w.ends(weak) == 0, "it is a head or a tail %d times", w.ends(weak))
 	w.run(55 * time.Second)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/testsize"
 )
 
 // traffic gives each shard of a world its bytes and its writes a second, with two gets for each write.
@@ -107,6 +108,8 @@ func (tr *traffic) overBest() (fullest, busiest float64) {
 }
 
 func TestUnevenRealmsLeaveEvenMachines(t *testing.T) {
+	testsize.Long(t)
+	t.Parallel()
 	for _, skew := range []float64{0, 0.5, 0.8} {
 		t.Run(fmt.Sprint(skew), func(t *testing.T) {
 			t.Parallel()
@@ -183,6 +186,7 @@ func (tr *traffic) noisy(random *rand.Rand, readings int, writes, bytes, noise f
 }
 
 func TestEvenMachinesKeepTheirShardsThrough(t *testing.T) {
+	t.Parallel()
 	for name, trouble := range map[string]func(*traffic, *rand.Rand) int{
 		"a load that stops and starts raggedly": func(tr *traffic, random *rand.Rand) (changes int) {
 			tr.settle()
@@ -210,6 +214,7 @@ func TestEvenMachinesKeepTheirShardsThrough(t *testing.T) {
 
 // A node that was nearly heavy may cross the line, and is then well clear of it.
 func TestReadingsThatWaverMoveNextToNothing(t *testing.T) {
+	t.Parallel()
 	tr := newTraffic(t, 24, 4, 120)
 	tr.addRealms("player", 60_000, 0, 600e9, 200_000)
 	tr.addRealms("realm", 300, 0, 1e12, 400_000)

@@ -15,6 +15,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/rounds"
+	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/replication/chain"
 )
 
@@ -277,7 +278,7 @@ func (r *rig) steps(n int) error {
 
 // seeds runs a parallel subtest for each seed.
 func seeds(t *testing.T, n int, test func(t *testing.T, seed uint64)) {
-	for seed := range uint64(n * *effort) {
+	for seed := range uint64(testsize.Of(n) * *effort) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			test(t, seed)

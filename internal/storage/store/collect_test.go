@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/packs"
 )
@@ -99,7 +100,7 @@ func (s saves) change(r *replica, rng *rand.Rand) {
 
 // The collector also runs by itself meanwhile, so its censuses meet the flushes.
 func TestCollectionKeepsJustTheLiveSavesThroughDeletesAndRestarts(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range testsize.Of(uint64(3)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r, s, rng := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "shard"), saves{}, rand.New(rand.NewPCG(seed, 1))

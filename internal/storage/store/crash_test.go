@@ -106,6 +106,7 @@ type promise struct {
 }
 
 // crashFS takes an image of the disk, as a power loss would leave it, before every operation that changes it.
+// Under -short it takes one in ten.
 type crashFS struct {
 	vfs.FS
 	mu     sync.Mutex
@@ -115,13 +116,15 @@ type crashFS struct {
 
 func newCrashFS() *crashFS {
 	mem, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
-	c := &crashFS{images: map[*vfs.MemFS]promise{}}
+	c, images := &crashFS{images: map[*vfs.MemFS]promise{}}, 0
 	c.FS = errorfs.Wrap(linkLocked{mem, &c.mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			for _, kept := range []int{0, 50, 100} {
-				c.images[mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: random})] = c.now
+				if images++; !testing.Short() || images%10 == 0 {
+					c.images[mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: random})] = c.now
+				}
 			}
 		}
 		return nil
@@ -148,6 +151,7 @@ func (l linkLocked) Link(from, to string) error {
 }
 
 func TestCrashAtEveryFileOperation(t *testing.T) {
+	t.Parallel()
 	h, fs := newHistory(t), newCrashFS()
 	r := openReplica(t, newEnv(t, fs, 64<<20), "node/shard")
 	advance := func(to int) {

@@ -147,6 +147,7 @@ func TestALogOnAnotherFileSystemCostsOnlyASecondWrite(t *testing.T) {
 
 // After any loss of power, the database and the log together have every entry that was synced.
 func TestCrashAtEveryFileOperationWithDrafts(t *testing.T) {
+	t.Parallel()
 	h, _ := savingHistory(t, 9, 7)
 	fs := newCrashFS()
 	r := openLogging(t, fs)

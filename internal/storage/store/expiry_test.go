@@ -15,6 +15,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/txn/plain"
 )
@@ -95,7 +96,8 @@ func expiringReplica(t *testing.T) *replica {
 
 // Two replicas flush, restart and lead at different moments, and the clock goes both ways.
 func TestKeysExpireWhenTheyAreDueAndNoSooner(t *testing.T) {
-	for seed := range uint64(12) {
+	t.Parallel()
+	for seed := range testsize.Of(uint64(12)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))

@@ -14,6 +14,7 @@ import (
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store/feed"
@@ -134,7 +135,8 @@ func (r *replica) writeAtRandom(random *rand.Rand) {
 }
 
 func TestReplayingTheFeedGivesTheStoredState(t *testing.T) {
-	for seed := range uint64(6) {
+	t.Parallel()
+	for seed := range testsize.Of(uint64(6)) {
 		random, r := rand.New(rand.NewPCG(seed, 1)), feedReplica(t)
 		consumers := []*consumer{consumerFrom(changes.Oldest)}
 		for i := range 1200 {

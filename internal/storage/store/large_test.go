@@ -155,6 +155,7 @@ func TestSmallPacksAreMerged(t *testing.T) {
 }
 
 func TestCrashAtEveryFileOperationOfACollection(t *testing.T) {
+	t.Parallel()
 	source := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "source")
 	for n := range 24 {
 		source.write(put(saveKey(n%(2+n%5)), saveOf(n)[:packs.Least]))

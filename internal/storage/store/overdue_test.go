@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/txn/plain"
 )
@@ -81,7 +82,7 @@ func TestAnOldClientWaitsForTheSweep(t *testing.T) {
 }
 
 func TestNoRangeShowsAnOverdueKey(t *testing.T) {
-	for seed := range uint64(16) {
+	for seed := range testsize.Of(uint64(16)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			const keys = 4000

@@ -13,6 +13,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 )
@@ -24,7 +25,8 @@ var seeds = flag.Int("seeds", 8, "how many seeds the property test tries")
 // head and expiry. Every reply must be the model's, byte for byte. The seed
 // fixes the draws; the moments at which background work ends vary.
 func TestAgainstModel(t *testing.T) {
-	for seed := range *seeds {
+	t.Parallel()
+	for seed := range testsize.Of(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			e := newEnv(t, vfs.NewMem(), MinMemory)

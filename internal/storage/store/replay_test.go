@@ -12,6 +12,7 @@ import (
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/feed"
 )
@@ -29,7 +30,7 @@ func valuesIn(reply []byte) []byte {
 }
 
 func TestABackupAndItsFeedGiveTheSameRowsAndVersions(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range testsize.Of(uint64(8)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random, old := rand.New(rand.NewPCG(seed, 0)), feedReplica(t)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/rows"
@@ -193,6 +194,7 @@ func TestAConsumerPaysOnlyForItsLastPop(t *testing.T) {
 
 // TestScansOfLongRunsAgainstModel is TestAgainstModel with enough adjacent keys for gaps, deleted ranges and several leaves.
 func TestScansOfLongRunsAgainstModel(t *testing.T) {
+	t.Parallel()
 	const keys = 3000
 	var gaps atomic.Int64
 	t.Cleanup(func() {
@@ -200,7 +202,7 @@ func TestScansOfLongRunsAgainstModel(t *testing.T) {
 			t.Error("no scan found a gap")
 		}
 	})
-	for seed := range *seeds {
+	for seed := range testsize.Of(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := newChainTest(t, newEnv(t, vfs.NewMem(), 8<<20), seed)

@@ -50,6 +50,7 @@ func TestAShardOfTheFirstReleaseOpensWhole(t *testing.T) {
 // Release 0.2.0 wrote the folder, with a save and a counter for each of eight players. A second
 // flush replaces one save, shrinks another, deletes a third, and deletes a player by prefix.
 func TestLargeValuesOfFormatOneMoveToPacksThroughAnyCrash(t *testing.T) {
+	t.Parallel()
 	const theirChecksum, liveSaves = "0f0836d3f4978217f892901dd5572260", 5
 	fs := newCrashFS()
 	must(vfs.Clone(vfs.Default, fs, "testdata/shard-0.2.0", "s", vfs.CloneSync))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
 )
@@ -79,7 +80,8 @@ func (r *replica) holdUncommitted(changes int) {
 // Each seed mixes rows on the disk, deletes of all kinds, new rows in memory, a large value after them, and uncommitted changes.
 // It also draws how much memory there is, and how many scans wait for each other.
 func TestTheWorkOfScansAndGuardsFollowsTheirRows(t *testing.T) {
-	for seed := range uint64(24) {
+	t.Parallel()
+	for seed := range testsize.Of(uint64(24)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			r := openReplica(t, newEnv(t, vfs.NewMem(), []int64{256 << 20, 16 << 20, 2 << 20}[seed/12*(1+seed/4%2)]), "shard")
@@ -143,6 +145,7 @@ func TestScansThatWaitForEachOtherFetchTheirRowsOnce(t *testing.T) {
 }
 
 func TestRowsThatNoScanReachesDoNotMakeAReadInvalid(t *testing.T) {
+	t.Parallel()
 	const players = 60
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "shard")
 	r.forgetful = true

@@ -88,6 +88,7 @@ func (dt *damagedTable) try(t *testing.T, offset int, flips byte) error {
 }
 
 func TestDamageToATableGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
 	dt := newDamagedTable(t)
 	for offset := 0; offset < len(dt.content); offset += 3 {
 		if err := dt.try(t, offset, 1<<(offset%8)); err != nil {
@@ -98,6 +99,7 @@ func TestDamageToATableGivesNoWrongAnswer(t *testing.T) {
 
 // No checksum covers the footer of a table of rows.
 func TestDamageToATablesFooterGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
 	const footerSize = 53
 	dt := newDamagedTable(t)
 	for offset := len(dt.content) - footerSize; offset < len(dt.content); offset++ {

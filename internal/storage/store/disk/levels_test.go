@@ -10,12 +10,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/testsize"
 )
 
 // A large database has several levels of many tables, deleted ranges that span
 // tables, and tables that are only part of a file. Tiny levels give all of that to a small one.
 func TestLookupsThroughManyLevelsAndVirtualTables(t *testing.T) {
-	for seed := range uint64(3) {
+	t.Parallel()
+	for seed := range testsize.Of(uint64(3)) {
 		failed := func(err error) { t.Error(err) }
 		s := newTestShared(vfs.NewMem(), Sizes{Blocks: 1 << 20, Lookups: 1 << 20}, failed)
 		s.baseSize = 8 << 10

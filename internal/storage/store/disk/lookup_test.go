@@ -77,6 +77,7 @@ func writeRandom(b *Batch, random *rand.Rand, truth map[int][]byte) error {
 
 // Compactions run meanwhile, so tables move between levels and vanish under the lookups.
 func TestLookupsAgainstAMap(t *testing.T) {
+	t.Parallel()
 	for seed, room := range []int64{0, 40 << 10, 64 << 20} {
 		d := openTestDB(t, vfs.NewMem(), Create, room)
 		random, truth := rand.New(rand.NewPCG(uint64(seed), 7)), map[int][]byte{}

@@ -38,6 +38,7 @@ func randomRows(random *rand.Rand, truth map[string][]byte) (prefixes [][]byte, 
 }
 
 func TestRowWriterAgainstAMap(t *testing.T) {
+	t.Parallel()
 	t.Run("in one file", func(t *testing.T) { writeAgainstAMap(t, 0) })
 	t.Run("in small files", func(t *testing.T) { writeAgainstAMap(t, 4<<10) })
 }

@@ -11,6 +11,7 @@ import (
 
 // Compactions run meanwhile. Ranges are of all lengths, and some scans stop early.
 func TestShortScansAgainstAMap(t *testing.T) {
+	t.Parallel()
 	for seed, room := range []int64{0, 40 << 10, 64 << 20} {
 		d := openTestDB(t, vfs.NewMem(), Create, room)
 		random, truth := rand.New(rand.NewPCG(uint64(seed), 8)), map[int][]byte{}
