@@ -49,7 +49,7 @@ func (s *site) snapshot(shard cluster.ShardID) (goBack func()) {
 }
 
 func TestARefillTrustsNoStatusFromBeforeARecovery(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, moved := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}), testcluster.PartitionsByShard("realm-", 2)[1]
 	old.commit(catena.NewTxn(moved).Add("gold", 1))
 	dir, s := old.backup(), start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true})
@@ -67,7 +67,7 @@ func TestARefillTrustsNoStatusFromBeforeARecovery(t *testing.T) {
 }
 
 func TestAShardThatGoesBackToBeforeItsOpeningSplitsNoCommit(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	restore, guest := amidToll(t, 2, func(home, guest cluster.ShardID) bool { return home != guest })
 	s, dir := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true}), restore[1]
 	backup.ReplayWithoutOpening(t, s.heads(), dir, must(time.Parse(time.RFC3339Nano, restore[3])))
@@ -81,7 +81,7 @@ func TestAShardThatGoesBackToBeforeItsOpeningSplitsNoCommit(t *testing.T) {
 }
 
 func TestTwoRefillsSplitNoCommitWhoseHomeHasMoved(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	restore, guest := amidToll(t, 3, func(home, _ cluster.ShardID) bool { return home == 2 })
 	s := start(t, launch.Settings{Nodes: 3, Replicas: 1, Shards: 3, AwaitRestore: true})
 	s.run(restore...)
@@ -100,7 +100,7 @@ func TestTwoRefillsSplitNoCommitWhoseHomeHasMoved(t *testing.T) {
 }
 
 func TestTheCopyThatARefillAdvisesBringsTheIDs(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, moved := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}), testcluster.PartitionsByShard("realm-", 3)[2]
 	named, expiring := catena.NamedID("payment"), catena.NewExpiringID()
 	pay := func(s *site, id catena.ID) error {

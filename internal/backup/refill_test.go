@@ -27,7 +27,7 @@ func (s *site) awaitSettled() {
 }
 
 func TestARefillSplitsNoCommitThatItsBackupHasWhole(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 3, Shards: 5})
 	stop := bazaar(t, old)
 	var dir string
@@ -46,7 +46,7 @@ func TestARefillSplitsNoCommitThatItsBackupHasWhole(t *testing.T) {
 }
 
 func TestARefillKeepsThePartsWhoseHomeHadMovedToTheLostShard(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, owners := start(t, launch.Settings{Nodes: 3, Shards: 5}), cluster.Owners{Founders: 2}
 	stop := bazaar(t, old)
 	var dir string
@@ -70,7 +70,7 @@ func TestARefillKeepsThePartsWhoseHomeHadMovedToTheLostShard(t *testing.T) {
 }
 
 func TestARefillLeavesAnAddedShardAlone(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	var names []string
 	old, dir, archiver := archived(t, 1)
 	for i := 0; len(names) < 2; i++ {
@@ -93,7 +93,7 @@ func TestARefillLeavesAnAddedShardAlone(t *testing.T) {
 }
 
 func TestARefillSplitsNoCommitThatItsArchiveHasWhole(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 3)
 	stop, first, owners := bazaar(t, old), time.Now(), cluster.Owners{Founders: 2}
 	guest := owners.Locate(cluster.HashOf("tolls"))
@@ -115,7 +115,7 @@ func refillsWhole(t *testing.T, lost cluster.ShardID, restore ...string) {
 }
 
 func TestARefillFillsARangeThatHadMovedAwayAndBack(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	for i := range 10 {
 		old.commit(catena.NewTxn(fmt.Sprint("p", i)).Add("gold", 1))
@@ -131,7 +131,7 @@ func TestARefillFillsARangeThatHadMovedAwayAndBack(t *testing.T) {
 }
 
 func TestAnIDWithGuestsNeedsLevel1(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s := startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}, Prepare: atLevel(release.Level1)})
 	s.commit(catena.NewTxn("home").Add("gold", -1).In("guest").Add("gold", 1))
 	s.awaitSettled()
@@ -145,7 +145,7 @@ func TestAnIDWithGuestsNeedsLevel1(t *testing.T) {
 }
 
 func TestARetryAfterTheLossOfItsHomeCreditsTheGuestOnce(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	s, owners := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true}), cluster.Owners{Founders: 2}
 	home, guest := owners.Locate(cluster.HashOf("home")), "guest"
 	for owners.Locate(cluster.HashOf(guest)) == home {

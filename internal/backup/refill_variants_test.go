@@ -16,6 +16,7 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -40,7 +41,7 @@ func TestAStandbyThatHasOutlivedItsBackupFillsALostShard(t *testing.T) {
 	t.Parallel()
 	for _, state := range []string{"promoted", "following"} {
 		t.Run(state, func(t *testing.T) {
-			t.Parallel()
+			testcluster.Parallel(t)
 			old, dir, archiver := archived(t, 1)
 			s := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true})
 			archiver.stop()
@@ -104,6 +105,7 @@ func TestARefillFillsTheRangesThatHadMovedToTheLostShard(t *testing.T) {
 			lost           cluster.ShardID
 		}{{3, 2, 0}, {2, 3, 2}} {
 			t.Run(fmt.Sprintf("shard %d from %s", c.lost, source), func(t *testing.T) {
+				testcluster.Parallel(t)
 				s := start(t, launch.Settings{Nodes: 3, Replicas: 1, Shards: c.founders, AwaitRestore: true})
 				s.run("restore", from)
 				s.run("reshard", fmt.Sprint(c.then))

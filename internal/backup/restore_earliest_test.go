@@ -12,7 +12,7 @@ import (
 )
 
 func TestABackupFromBelowLevel3StopsTheCallsWhoseMarksMayHaveGone(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
 	old, restored := startWith(t, testcluster.Options{Settings: alone, Prepare: atLevel(release.Level2)}), start(t, alone)
 	pay := func(id string, began time.Time) *catena.Txn {
