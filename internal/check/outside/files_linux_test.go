@@ -17,6 +17,7 @@ import (
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
@@ -113,6 +114,7 @@ func (r *rig) crowd(hold greed, processes []*testcluster.Process) (release func(
 }
 
 func TestClientsCannotUseUpOpenFiles(t *testing.T) {
+	testsize.Long(t)
 	for name, c := range map[string]struct {
 		hold greed
 		tls  bool

@@ -31,7 +31,8 @@ func Build(tags ...string) (string, error) {
 		return "", err
 	}
 	path := filepath.Join(dir, "catena")
-	if _, err := goCommand("build", "-buildvcs=false", fmt.Sprint("-race=", DetectsRaces()), "-tags", joined, "-o", path, program); err != nil {
+	// Unlike `go build`, `go run` keeps the linked program in its cache, so all packages share one. It runs `cp PROGRAM path`.
+	if _, err := goCommand("run", "-buildvcs=false", fmt.Sprint("-race=", DetectsRaces()), "-tags", joined, "-exec", "cp", program, path); err != nil {
 		_ = os.RemoveAll(dir)
 		return "", err
 	}
