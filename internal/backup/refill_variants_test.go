@@ -17,6 +17,7 @@ import (
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/check/teststore"
 	"example.com/catena/internal/cli/launch"
 )
 
@@ -38,7 +39,7 @@ func (s *site) wantInRealms(gold int64) {
 }
 
 func TestAStandbyThatHasOutlivedItsBackupFillsALostShard(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	for _, state := range []string{"promoted", "following"} {
 		t.Run(state, func(t *testing.T) {
 			testcluster.Parallel(t)
@@ -70,6 +71,9 @@ func TestAStandbyThatHasOutlivedItsBackupFillsALostShard(t *testing.T) {
 			check(t, os.Rename(begun, begun+".away"))
 			s.refuses("has no manifest.json", "promote", dir)
 			check(t, os.Rename(begun+".away", begun))
+			if state == "following" {
+				s.follow(dir).end(syscall.SIGKILL)
+			}
 			s.run("promote", dir)
 			s.wantInRealms(2)
 		})
@@ -95,7 +99,7 @@ func (s *site) loseDisk(shard cluster.ShardID) {
 }
 
 func TestARefillFillsTheRangesThatHadMovedToTheLostShard(t *testing.T) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 2)
 	old.payRealms()
 	archiver.stop()
@@ -145,6 +149,26 @@ func TestARefillFillsTheRangesThatHadMovedToTheLostShard(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestNodesRefillMovedRangesFromAStore(t *testing.T) {
+	testcluster.Parallel(t)
+	store, old := teststore.Start(t), start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	archive := []string{"s3://backups/archive", "--s3-endpoint", store.Endpoint}
+	old.run("feed", "--keep", "1h")
+	old.payRealms()
+	archiver := old.spawn(append([]string{"backup", "--follow"}, archive...)...)
+	archiver.awaitNote(hasFullBackup)
+	old.payRealms()
+	archiver.stop()
+
+	s := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true})
+	restore := func() { s.spawn(append([]string{"restore"}, archive...)...).succeeds("restored the state") }
+	restore()
+	s.run("reshard", "1")
+	s.loseShard(0)
+	restore()
+	s.wantInRealms(2)
 }
 
 func isMoving(s admin.Shard) bool { return s.Moving }
