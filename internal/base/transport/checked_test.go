@@ -196,6 +196,30 @@ func TestAFlippedBitAnywhereEndsTheConnection(t *testing.T) {
 	}
 }
 
+func TestABurstInAnOfferDoesNotTurnChecksOff(t *testing.T) {
+	var n Network
+	l, err := n.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := n.Server(echo(func(string) {}))
+	defer server.Close()
+	go func() { _ = server.Serve(l) }()
+	const burst = 40
+	for at := 0; at+burst <= len(clientOffer); at++ {
+		conn, err := net.Dial("tcp", l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, _ = io.WriteString(conn, clientOffer[:at]+strings.Repeat("\x00", burst)+clientOffer[at+burst:])
+		_ = conn.(*net.TCPConn).CloseWrite()
+		if answer, _ := io.ReadAll(conn); len(answer) > 0 {
+			t.Errorf("an offer that is garbled from byte %d gets the answer %q", at, answer)
+		}
+		_ = conn.Close()
+	}
+}
+
 func TestAServerThatDeclinesChecksIsStillReached(t *testing.T) {
 	plain, closing := httptest.NewUnstartedServer(echo(func(string) {})), httptest.NewUnstartedServer(echo(func(string) {}))
 	closing.Config.SetKeepAlivesEnabled(false)

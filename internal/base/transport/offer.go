@@ -18,7 +18,7 @@ const (
 	clientOffer = offerStart + "catena/client\r\n\r\n"
 	serverOffer = offerStart + serverALPN + "\r\n\r\n"
 	consent     = "catena/checked\r\n"
-	// nearly is how many bytes of an offer or a consent may be wrong. Any other request or answer differs in more before it ends.
+	// nearly is how many bytes of a consent, or of an offer's first piece, may be wrong. Any other request or answer differs in more before it ends.
 	nearly = 4
 )
 
@@ -89,7 +89,8 @@ func (c *served) hearOffer() error {
 		n, err := c.Conn.Read(start[len(start):cap(start)])
 		start = start[:len(start)+n]
 		switch wrong := min(differences(start, clientOffer), differences(start, serverOffer)); {
-		case wrong > nearly:
+		// An offer is written at once, so it nearly always arrives whole. No other request has half of its bytes.
+		case wrong > nearly && (len(start) < cap(start) || 2*wrong > len(start)):
 			c.stream, c.early = c.Conn, start
 			return nil
 		case err != nil:
