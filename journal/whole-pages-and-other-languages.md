@@ -16,7 +16,7 @@ A count stops at 8 MiB of key names, and a page where the reply is full. Only `N
 
 The clients and the gateway make the check, so the shards and their messages are unchanged. A program that pages by hand, with pages that fill the reply, must now say `paged`.
 
-The TypeScript client of 0.7.0 pages in that way inside `scanAll` and `count`, and its users have made no mistake. The new one cannot send the field either, since a node of 0.7.0 refuses what it does not know. Its stream has no `User-Agent`, which every gRPC library sends. So such a stream counts as paged, and the new client makes the check itself. A hand-written stream without that header gets no check.
+The TypeScript client of 0.7.0 pages in that way inside `scanAll` and `count`, and its users have made no mistake. The new one cannot send the field either, since a node of 0.7.0 refuses what it does not know. The first design took a stream without a `User-Agent` for that client's, and did not check it. A model tester then counted 32,636 of 40,000 keys through Node's `http2` module, which sends no such header. Now a caller must say so, by the header `Catena-Paged`, which older nodes ignore. The new client sends it, and makes the check itself. The old one gets an error on a range that needs two reads, so it must be upgraded before the nodes.
 
 ## The schema
 

@@ -78,8 +78,6 @@ func (all *streams) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_, _ = c.deadlines.SetReadDeadline(time.Time{}), c.deadlines.SetWriteDeadline(time.Time{})
 	defer context.AfterFunc(all.serving, c.cutReads)()
 	c.paced, c.charge = true, s.charge
-	// Every gRPC library names itself. The TypeScript client does not, and cannot send paged while nodes of 0.7.0 would refuse it.
-	c.checksPages = r.UserAgent() == ""
 	all.next.ServeHTTP(c.meter(w, r.WithContext(context.WithValue(r.Context(), streamKey{}, s))))
 }
 

@@ -3,6 +3,7 @@ package contract
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -39,6 +40,18 @@ func TestAPageOrCountIsWholeUnlessTheReadIsPaged(t *testing.T) {
 	for _, most := range []int{1, keys - 1, keys + 1} {
 		if count, err := client.CountUpTo(ctx, p, all, most); count != min(most, keys) || err != nil {
 			t.Errorf("the count up to %d is %d: %v", most, count, err)
+		}
+	}
+
+	for header, want := range map[string]int{"true": http.StatusOK, "": http.StatusBadRequest} {
+		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+"/v1/read", strings.NewReader(`{"partition":"`+p+`","scan":[{"count":true}]}`))
+		request.Header = http.Header{"Content-Type": {"application/json"}, "Catena-Paged": {header}, "User-Agent": {""}}
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _ = response.Body.Close(); response.StatusCode != want {
+			t.Errorf("with the header %q, a long count gets %s", header, response.Status)
 		}
 	}
 

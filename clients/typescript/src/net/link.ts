@@ -55,6 +55,8 @@ export class Link<Call> {
       ":method": "POST",
       ":path": `/${pb.Catena.typeName}/${pb.Catena.method.stream.name}`,
       "content-type": "application/grpc",
+      // Calls.read checks the pages of the reads that are not paged.
+      "catena-paged": "true",
       te: "trailers",
       "catena-cluster": contact.clusterId,
     });
