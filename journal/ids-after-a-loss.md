@@ -24,3 +24,5 @@ A *new* call under a lost name looks like a first one. So does a request without
 | Bar all named updates after a loss | It never ends |
 | Give the home its IDs back from the guests' parts, as `half-applied` finds them | The shard must wait for a scan of all others. Parts do not say when an ID ends, and are kept only up to a size. A shard with such rows takes no refill |
 | Each home has a fixed witness partition, a guest of all its commits | It is exact, but adds a guest to every trade |
+
+The rule by the clock has since been replaced: see [traces go home](traces-go-home.md).

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 
 	"example.com/catena/internal/base/cluster"
 )
@@ -30,6 +31,7 @@ func (f *findings) access(s *Status) {
 	if shards := s.WithAccess(cluster.Surveying); shards > 0 {
 		f.add(fmt.Sprintf("%d of %d shards may have lost entries, and serve no call until all other shards have told them their ranges", shards, len(s.Shards)))
 	}
+	f.unchecked(s)
 	access := s.Restriction()
 	switch shards, all := s.WithAccess(access), len(s.Shards); {
 	case access == cluster.Ceded:
@@ -43,5 +45,16 @@ func (f *findings) access(s *Status) {
 		f.add("the cluster is frozen: it serves reads, and takes no writes until `catena thaw`")
 	case access == cluster.Frozen:
 		f.add(fmt.Sprintf("only %d of %d shards are known to be frozen: run `catena freeze` or `catena thaw` again", shards, all))
+	}
+}
+
+// unchecked names the first such shard, since all wait for the same others.
+func (f *findings) unchecked(s *Status) {
+	shards := slices.DeleteFunc(slices.Clone(s.Shards), func(shard Shard) bool {
+		return shard.Unchecked == "" || shard.Access != cluster.Unrestricted && shard.Access != cluster.Frozen
+	})
+	if len(shards) > 0 {
+		f.add(fmt.Sprintf("%d of %d shards have yet to learn what the others applied before a forced recovery, and hold back updates, resolves, "+
+			"commits over several partitions, backups and moves; shard %d: %s", len(shards), len(s.Shards), shards[0].ID, shards[0].Unchecked))
 	}
 }

@@ -152,6 +152,8 @@ type Shard struct {
 	// Backlog says that it keeps changes for an archive which is behind, and Archive is the ID of that, if it is known.
 	Backlog bool   `json:"backlog,omitempty"`
 	Archive string `json:"backlog_archive,omitempty"`
+	// Unchecked says why the shard has yet to learn what its guests applied before a forced recovery. Some of its calls wait until then.
+	Unchecked string `json:"unchecked,omitempty"`
 	// LastFrozen says that the last of its freezes and thaws was a freeze, even if it has lost that with its data.
 	LastFrozen bool `json:"last_frozen,omitempty"`
 	// LastCeded says that this freeze was for a standby that has taken the cluster's place.

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
@@ -114,6 +115,28 @@ func (d *Dispatcher) Await(ctx context.Context, finished <-chan struct{}) {
 	<-finished
 }
 
+// Do makes a blocking call, and returns its final outcome.
+func (d *Dispatcher) Do(ctx context.Context, r *wire.Request) (outcome wire.Outcome, _ error) {
+	finished := make(waiter, 1)
+	k := &Call{Kind: r.Kind, Blocking: true, Request: r.Append(nil), Owner: finished}
+	failure := d.Start(ctx, string(r.Partition), k, time.Now())
+	if failure == nil {
+		d.Await(ctx, finished)
+		failure = k.Failure
+	}
+	if failure != nil {
+		return outcome, errors.Join(failure.Cause, errors.New(failure.Detail))
+	}
+	reply := wire.NewDecoder(k.Reply)
+	outcome.Decode(&reply)
+	return outcome, reply.Err()
+}
+
+type waiter chan struct{}
+
+func (waiter) Prepare()  {}
+func (w waiter) Finish() { w <- struct{}{} }
+
 // Decoded returns the call's request.
 func (k *Call) Decoded() (r wire.Request) {
 	_ = r.Decode(k.Request) // the client encoded it
@@ -141,7 +164,7 @@ func (k *Call) overdue(now instant) error {
 // giveUp finishes a call for a cause, or without one because it was shed.
 func (k *Call) giveUp(cause error, detail string) {
 	if k.held {
-		detail = "it waited for a call over several partitions, of which one may be unavailable; see `catena status`"
+		detail = "it waited for a call over several partitions, or for the check after a forced recovery; a shard may be unavailable; see `catena status`"
 	}
 	if cause == nil {
 		k.fail(errShed)

@@ -104,6 +104,7 @@ func (s *service) describe(leading bool, members ...admin.ServiceMember) *admin.
 		shard.Lapsed = e.Lapsed
 		shard.Access, shard.Benched = planner.Access(shard.ID), planner.Benched(shard.ID)
 		shard.Archive, shard.Backlog = planner.Backlog(shard.ID)
+		shard.Unchecked = planner.Unchecked(shard.ID)
 		shard.Crowded, shard.OneRack, shard.NeedsRack = e.Crowded, e.OneRack, e.NeedsRack
 		status.Ready, status.Whole = status.Ready && e.Available, status.Whole && e.Whole
 	}

@@ -131,6 +131,7 @@ func serve(ctx context.Context, o Options) error {
 	go n.narrate(alive)
 	go n.watchOldClients(alive)
 	go n.splitLargeShards(alive)
+	go n.checkRecoveredShards(alive)
 	n.logger.Info("node started", "run", n.self, "address", o.Advertise, "memory", o.Memory, "release", release.Name())
 
 	select {

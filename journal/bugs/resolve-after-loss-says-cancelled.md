@@ -13,3 +13,5 @@
 **Cost.** A record, and a field in the meta, the configuration and the manifest. In such a shard, and wherever its rows go, a plain resolve of a named ID never reports a cancellation again. For a minute, neither does any other.
 
 **Tests.** `TestAResolveReportsNoCancellationAfterALoss` and its neighbours.
+
+**Since then** [a home learns what its guests applied](../traces-go-home.md), which has replaced this rule and its cost.

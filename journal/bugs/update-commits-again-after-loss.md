@@ -11,3 +11,5 @@
 **Cost.** Such calls that were waiting for the shard are `TOO_OLD`, although they never ran. An export with those lines needs level 2 to be imported.
 
 **Tests.** `TestAnUpdateWithOtherGuestsCommitsOnceAfterALoss`, `TestACommitFromLevel1PaysItsGuestOnceAfterALoss`, and those in `adopt_test.go`.
+
+**Since then** [a home learns what its guests applied](../traces-go-home.md), which has replaced this rule and its cost.

@@ -58,7 +58,7 @@ func Export(ctx context.Context, c *backup.Cluster, out io.Writer, o ExportOptio
 		wanted := store.Selection{KeysOnly: true, Partition: []byte(partition)}
 		if o.IDs {
 			wanted, lines.edge = store.Selection{Exported: true, Of: []byte(partition)}, part.Edge
-			lines.earliest, lines.lost = part.Earliest, part.Lost
+			lines.earliest = part.Earliest
 		}
 		lines.enter([]byte(partition))
 		err := part.Scan(ctx, wanted, func(block []byte) error {
@@ -135,9 +135,9 @@ type lineWriter struct {
 	// edge is the oldest time of an expiring ID that the shard remembers, and window is for how long it does.
 	edge   ids.Millis
 	window time.Duration
-	// earliest is the shard's earliest call, lost the time of its last loss, and partition that of the newest line.
-	earliest, lost ids.Millis
-	partition      []byte
+	// earliest is the shard's earliest call, and partition that of the newest line.
+	earliest  ids.Millis
+	partition []byte
 }
 
 func (w *lineWriter) add(r *store.Row) error {
@@ -146,16 +146,13 @@ func (w *lineWriter) add(r *store.Row) error {
 	return nil
 }
 
-// enter gives each partition those times, since each may be imported into another shard.
+// enter gives each partition that time, since each may be imported into another shard.
 func (w *lineWriter) enter(partition []byte) {
 	if len(partition) == 0 || bytes.Equal(partition, w.partition) {
 		return
 	}
 	if w.partition = append(w.partition[:0], partition...); w.earliest != 0 {
 		w.addLine(store.BareEarliestCallRow(partition, w.earliest))
-	}
-	if w.lost != 0 {
-		w.addLine(store.LossRow(partition, w.lost))
 	}
 	if w.edge > ids.Millis(wire.MinDeadline) {
 		w.addStandIn(partition, store.StandInBefore(partition, w.edge, w.window))

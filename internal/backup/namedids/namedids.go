@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -82,39 +81,29 @@ func (e *Editor) Finish(failed error) error {
 	return cmp.Or(e.calls.Wait(), failed)
 }
 
-type waiter chan struct{}
-
-func (waiter) Prepare()  {}
-func (w waiter) Finish() { w <- struct{}{} }
-
 func (e *Editor) start(kind wire.Kind, id *store.Row, listedAt int64) error {
 	e.began.Store(true)
-	finished, partition := make(waiter, 1), string(id.Partition)
-	request := wire.Request{Kind: kind, Partition: id.Partition, Name: id.Name, Began: listedAt, Verdict: &id.Value}
-	k := &dispatch.Call{Kind: kind, Blocking: true, Request: request.Append(nil), Owner: finished}
+	row := id.Value
+	row.Bytes = bytes.Clone(row.Bytes)
+	request := &wire.Request{Kind: kind, Partition: bytes.Clone(id.Partition), Name: bytes.Clone(id.Name), Began: listedAt, Verdict: &row}
 	done := &e.Done
 	if id.IsFence() {
 		done = &e.Marks
 	}
 	e.calls.Go(func() error {
-		failure := e.dispatcher.Start(e.ctx, partition, k, time.Now())
-		if failure == nil {
-			e.dispatcher.Await(e.ctx, finished)
-			failure = k.Failure
+		outcome, err := e.dispatcher.Do(e.ctx, request)
+		if err != nil {
+			return err
 		}
-		if failure != nil {
-			return errors.Join(failure.Cause, errors.New(failure.Detail))
-		}
-		var outcome wire.Outcome
-		switch outcome.Decode(new(wire.NewDecoder(k.Reply))); outcome.Status {
+		switch outcome.Status {
 		case wire.Applied:
 			if done.Add(1); len(outcome.Counters) > 0 && e.Overruled != nil {
-				e.Overruled(partition, k.Decoded().Name)
+				e.Overruled(string(request.Partition), request.Name)
 			}
 		case wire.Conflict:
 			e.Others.Add(1)
 		default:
-			return fmt.Errorf("the ID %q: %s", k.Decoded().Name, outcome.Message)
+			return fmt.Errorf("the ID %q: %s", request.Name, outcome.Message)
 		}
 		return nil
 	})

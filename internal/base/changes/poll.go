@@ -37,6 +37,8 @@ type Question struct {
 	Parts bool
 	// Receipts, with Parts, asks for those of restores in their place. The path has ReceiptsQuery then.
 	Receipts bool
+	// Homes, with Parts, leaves out the commits of all others. The path has HomesQuery then.
+	Homes *Homes
 	// Since is the time from which a place that is Starting reads.
 	Since int64
 	// Partition, if set, is the only one. Otherwise a partition must start with one of Prefixes, if there are any.

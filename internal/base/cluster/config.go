@@ -35,7 +35,7 @@ type Config struct {
 	Follows Epoch `json:"follows,omitzero"`
 	// Era is the one in which the head issues versions. It rises when a history may have been lost.
 	Era Era `json:"era,omitzero"`
-	// LostIn is the last era that began with an operator's leave to lose writes, from level 2 on.
+	// LostIn is the last era that began with a forced recovery, from level 2 on.
 	LostIn Era `json:"lost_in,omitzero"`
 	// Origin is the epoch from which heads count the versions that they skip, or zero before any rebuild.
 	Origin Epoch `json:"origin,omitzero"`

@@ -43,6 +43,8 @@ type Report struct {
 	// Backlog says that its feed keeps records for an archive which is behind, and Archive is the ID of that, if it is known.
 	Backlog bool   `json:",omitzero"`
 	Archive string `json:",omitempty"`
+	// Unchecked, from a head, says why the shard has yet to learn what its guests applied before a forced recovery.
+	Unchecked string `json:",omitempty"`
 	// Ranges is its range table, unless that is empty.
 	Ranges *RangeTable `json:",omitempty"`
 	// Forfeited has the ranges that a survey has taken from the shard, unless there are none.

@@ -37,10 +37,12 @@ const (
 	// KindAdoptID gives a named ID a verdict from elsewhere, unless it has one. KindForgetID deletes one that has that verdict.
 	KindAdoptID
 	KindForgetID
+	// KindReadTrace asks for the trace with a name. Its two counters are when the traced call began and when its ID ends, or zero.
+	KindReadTrace
 )
 
 // EditsID reports whether the call has a verdict in place of a body.
-func (k Kind) EditsID() bool { return k >= KindAdoptID }
+func (k Kind) EditsID() bool { return k == KindAdoptID || k == KindForgetID }
 
 // AsksForOutcome reports whether the call has only an ID, and matches any body under it.
 func (k Kind) AsksForOutcome() bool { return k == KindResolve || k == KindPeek }
@@ -160,7 +162,7 @@ func (r *Request) Decode(b []byte) error {
 		r.Verdict.Decode(&d)
 	}
 	r.Guards, r.Ops = d.Bytes(), d.Rest()
-	if r.Kind < KindCommit || r.Kind > KindForgetID || r.Kind == KindRead && (r.Deliberate || r.Spans && !r.Queued) {
+	if r.Kind < KindCommit || r.Kind > KindReadTrace || r.Kind == KindRead && (r.Deliberate || r.Spans && !r.Queued) {
 		d.Fail()
 	}
 	return d.Err()
@@ -258,7 +260,7 @@ func (r *Request) checkHeader() error {
 		return errors.New("the expiring ID is not a UUID of version 7")
 	case r.Kind.AsksForOutcome() && len(r.Guards)+len(r.Ops) > 0:
 		return errors.New("a resolve takes no operations")
-	case r.Kind.EditsID() && (len(r.Name) == 0 || len(r.Guards)+len(r.Ops) > 0 || r.Spans || r.Keep != 0):
+	case r.Kind >= KindAdoptID && (len(r.Name) == 0 || len(r.Guards)+len(r.Ops) > 0 || r.Spans || r.Keep != 0):
 		return errors.New("the change of an ID takes only its name and its verdict")
 	case r.Keep != 0 && len(r.Name) == 0:
 		return errors.New("only a named ID can be given a time to be kept")

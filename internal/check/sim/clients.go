@@ -74,6 +74,9 @@ func (r *replica) takeAnswer(a *attempt, reply []byte) {
 	}
 	a.answer, r.unanswered = o.Status, r.unanswered-1
 	r.checkAnswer(a, reply)
+	if a.isOfCheck() {
+		return
+	}
 	r.beginAgain(a, reply)
 	switch {
 	case o.Status == wire.Unknown:

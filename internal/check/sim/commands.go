@@ -126,7 +126,9 @@ func (d *database) followRecord(x *execution, record store.Record, now *store.No
 		x.steps = append(x.steps, step{request: requestFor(r), version: version})
 		d.counts[InternalWrites]++
 	default:
-		d.failf("the model does not know a %T", record)
+		if !d.followEnd(x, record) {
+			d.failf("the model does not know a %T", record)
+		}
 	}
 }
 

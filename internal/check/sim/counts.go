@@ -74,6 +74,8 @@ const (
 	KeptCopies
 	SetAside
 	LostHistories
+	Checks
+	UncheckedCalls
 	Halts
 	Rebuilds
 	ProvenShards
@@ -105,6 +107,7 @@ var counterNames = [counters]string{
 	"uncommitted entries dropped",
 	"trimmed tables", "reads of the own log", "reads of another log", "receipts", "entries with a flipped bit", "snapshots installed", "copies erased",
 	"nodes that a recovery did without", "copies kept under an alarm", "logs whose last writes were set aside", "recoveries that lost acknowledged writes",
+	"checks after a recovery", "calls that waited for a check",
 	"halts of an old service", "rebuilds of the service", "shards that memos vouch for", "nodes found slow",
 	"copies refused for want of room", "drains that wait for room", "sets of lasting cuts", "levels put in force", "nodes taken back to an older program",
 }

@@ -50,7 +50,7 @@ func (d *database) beginEntry(now *store.Now) *execution {
 	if last := s.executed[cluster.Position{Epoch: now.At.Epoch, Seq: now.At.Seq - 1}]; last != nil {
 		before = last.after
 	}
-	d.noteLoss(before, now.LostIn)
+	d.noteLoss(now.LostIn)
 	d.noteUpgrade(before, now.Level)
 	d.draft = *before
 	d.making = execution{before: before, after: &d.draft}
@@ -70,7 +70,14 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 	if d.Damaged() && got.Reason == wire.ReasonWrongNode {
 		return
 	}
-	if d.turnsAway(x.after, a.request, &got) || d.isClosedTo(x.after, a.request, &got) {
+	if d.turnsAway(x.after, a.request, &got) {
+		return
+	}
+	if a.isOfCheck() || d.checkLoss(x, a, &got) {
+		a.executed, a.reply, a.entry = got.Status != wire.Retryable, reply, now.At
+		return
+	}
+	if d.isClosedTo(x.after, a.request, &got) {
 		return
 	}
 	if got.Status == wire.Retryable && (d.mayWait(a.request, &got) || awaitsLevel(x, now, a.request)) {
@@ -80,11 +87,6 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 		if got.Status != wire.Retryable {
 			a.executed, a.reply, a.entry, x.steps = true, reply, now.At, append(x.steps, step{request: a.request, reply: reply, read: a})
 		}
-		return
-	}
-	if got.Status == wire.TooOld && got.Message == store.MayBeLost {
-		d.checkMayBeLost(x, a, now)
-		a.executed, a.reply, a.entry = true, reply, now.At
 		return
 	}
 	known := x.after.verdict(a.id) != nil
@@ -103,6 +105,7 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 		d.failf("%v gives request %d of shard %d the outcome %+v in %v, and the model %+v", d.peer, a.id, s.id, got, now.At, want)
 	}
 	if v := x.after.verdict(a.id); !known && v != nil && got.Status != wire.TooOld {
+		d.checkNotTraced(x, a.request)
 		made := &write{id: a.id, version: got.Version, issuer: now.Issuer}
 		if x.writes = append(x.writes, made); v.earlier != nil {
 			made.id = 0
@@ -125,7 +128,7 @@ func (d *database) mayNotTell(a *attempt, message string, known bool, now *store
 	}
 	// Only a guest says why. The home's own refusal is recorded.
 	expired := len(a.request.Name) == 0 && a.request.Expiring.Millis() < d.latestClock()-now.Window.Milliseconds()
-	return a.request.Spans && message != "" && (expired || d.mayBeSplit(a))
+	return a.request.Spans && message != "" && (expired || d.wasDecided(a.request) && d.hasLostHistory())
 }
 
 // endEntry checks what an entry says of itself, and adds it to the tree.
@@ -148,9 +151,6 @@ func (d *database) endEntry(x *execution, p *store.Proposal) {
 	}
 	var logged, issued []wire.Version
 	for _, record := range entry.Records {
-		if record.Kind == "a loss" {
-			after.lostIn = d.chain.LostIn()
-		}
 		if after.leapt = after.leapt || record.Kind == "issuer"; record.Version != 0 {
 			logged, after.leapt = append(logged, record.Version), false
 		}

@@ -137,6 +137,7 @@ func (r *replica) readPage(q *changes.Question, place changes.Place) changes.Pag
 	switch behind := page.Newest < place.Version || place.Stage == changes.Arriving; {
 	case r.db.Damaged():
 		w.failf("reading the feed of shard %d has damaged it at %v", s.id, r.peer)
+	case page.Status == changes.TooOld && q.Parts && q.Since < page.Time:
 	case page.Status == changes.TooOld && place.Version < page.Newest:
 		w.counts[ConsumersBehind]++
 	case page.Status == changes.Served, page.Status == changes.Off, page.Status == changes.Unserved:

@@ -28,8 +28,8 @@ type state struct {
 	version wire.Version
 	issuer  cluster.Issuer
 	leapt   bool
-	// lostIn is the era of the last loss that this history has recorded.
-	lostIn cluster.Era
+	// traced has the calls that this history lacks, and that a guest had applied when the shard was checked.
+	traced []*wire.Request
 
 	level    release.Level
 	time     ids.Millis

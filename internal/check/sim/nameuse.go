@@ -75,10 +75,6 @@ func (d *database) mayTurnAway(last *verdict, r *wire.Request, now *store.Now, o
 	if last != nil && last.gone == nil && c == callerOf(last.call) {
 		return false
 	}
-	if last != nil && last.gone == nil && c != (caller{}) && c.began < d.lostBefore && (last.call.Spans || last.call.Kind == wire.KindUpdate) {
-		// The outcome may be a second one, after a loss has taken this call's.
-		return true
-	}
 	for v := last; v != nil; v = v.earlier {
 		if c.began < v.offersFrom || offered && c.began < v.barredUntil {
 			return true

@@ -32,6 +32,8 @@ type replica struct {
 	stuck, unseen period
 	// unanswered counts the calls that it has been given.
 	unanswered int
+	// checking says that the job after a forced recovery runs.
+	checking bool
 
 	logState
 	folderState
@@ -165,7 +167,9 @@ func (p *process) takeReport(report cluster.Report) {
 	case p.node.disk.copyOf(r.shard) != nil:
 		p.failf("%v reports that shard %d is erased, and still has it", p.peer, r.shard.id)
 	}
-	r.report = &report
+	if r.report = &report; report.Unchecked != "" {
+		r.startCheck()
+	}
 	p.sendReport(report)
 }
 

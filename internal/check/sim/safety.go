@@ -151,7 +151,7 @@ func (r *replica) checkInstall() {
 
 // checkAnswer holds an outcome to what it promises. Even a replay or a conflict must wait for its entry.
 func (r *replica) checkAnswer(a *attempt, reply []byte) {
-	switch isWrite := a.id != 0 || a.request.Queued; {
+	switch isWrite := a.request.Kind != wire.KindRead || a.request.Queued; {
 	case a.answer == wire.Retryable && isWrite && a.executed:
 		r.failf("%v calls request %d of shard %d retryable, and has executed it", r.peer, a.id, r.shard.id)
 	case a.answer == wire.Retryable, a.answer == wire.Unknown && isWrite:

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
@@ -154,11 +155,11 @@ func (w *world) sendPayment(s *shard, head *node) {
 	}
 }
 
-// mayBeSplit reports whether a guest may have its part of a commit whose home has lost the outcome.
-func (w *world) mayBeSplit(a *attempt) bool {
+// wasDecided reports whether a commit over several partitions has applied under a request's ID, in any history.
+func (w *world) wasDecided(r *wire.Request) bool {
 	for _, earlier := range w.serial.decided {
-		if bytes.Equal(earlier.request.Name, a.request.Name) && earlier.request.Expiring == a.request.Expiring {
-			return w.hasLostHistory()
+		if bytes.Equal(earlier.request.Name, r.Name) && earlier.request.Expiring == r.Expiring {
+			return true
 		}
 	}
 	return false
@@ -177,7 +178,7 @@ func (d *database) checkPaidOnce(x *execution, guest []byte, call *wire.Request,
 	}
 	last := x.after.settled[string(guest)]
 	for s := last; s != nil; s = s.earlier {
-		if c := s.call; c.Expiring == call.Expiring && bytes.Equal(c.Name, call.Name) && bytes.Equal(c.Partition, call.Partition) && callerOf(c).began == callerOf(call).began {
+		if c := s.call; isSameCall(c, call) {
 			d.failf("%v applies a second part in %s of the call %+v with the ID %x %x of %s", d.peer, guest, callerOf(c), c.Name, c.Expiring, c.Partition)
 		}
 	}
@@ -195,12 +196,27 @@ func (w *world) retryLost(s *shard, lost []committed) {
 	for _, c := range lost {
 		for _, step := range c.steps {
 			if r := step.request; step.attempts != nil && step.reply != nil {
-				id := r.Name
-				if len(id) == 0 {
-					id = r.Expiring[:]
+				for _, again := range [...]*wire.Request{r, w.drawOtherRun(r)} {
+					w.after(w.upTo(pick(w.random, 4*tick, time.Second)), func() { w.send(s, s.heads[len(s.heads)-1], requestIDIn(r), again) })
 				}
-				w.after(w.upTo(4*tick), func() { w.send(s, s.heads[len(s.heads)-1], requestIDOf(id), r) })
 			}
 		}
 	}
+}
+
+// drawOtherRun returns a resolve of a call, or another run of an update.
+func (w *world) drawOtherRun(call *wire.Request) *wire.Request {
+	again := *call
+	if again.Kind, again.Spans, again.Guards, again.Ops = wire.KindResolve, false, nil, nil; call.Kind == wire.KindUpdate && w.chance(0.7) {
+		again.Kind = wire.KindUpdate
+		w.drawSpanning(&again)
+	}
+	return &again
+}
+
+func requestIDIn(r *wire.Request) requestID {
+	if len(r.Name) == 0 {
+		return requestIDOf(r.Expiring[:])
+	}
+	return requestIDOf(r.Name)
 }

@@ -125,6 +125,8 @@ func (c *Consumer[T]) ask(ctx context.Context, address string, id cluster.ID, qu
 	}
 	if question.Receipts {
 		req.URL.RawQuery = changes.ReceiptsQuery
+	} else if question.Homes != nil {
+		req.URL.RawQuery = changes.HomesQuery + "=" + question.Homes.Encode()
 	} else if question.Alone {
 		req.URL.RawQuery = changes.AloneQuery
 	}

@@ -20,7 +20,7 @@ func TestAHeadIsToldOfAnAcceptedLossFromLevel2On(t *testing.T) {
 	}
 }
 
-func TestAHeadIsToldOfNoLossAfterARecoveryFromCurrentFolders(t *testing.T) {
+func TestAHeadIsToldOfALossAfterEveryForcedRecoveryAndNoOther(t *testing.T) {
 	for _, way := range []string{"recover", "destroyed", "return"} {
 		l := release.Level2
 		w := worldKnowing(t, l, l, l, l, l)
@@ -41,6 +41,6 @@ func TestAHeadIsToldOfNoLossAfterARecoveryFromCurrentFolders(t *testing.T) {
 		}
 		w.await(time.Minute, "an open chain", func() bool { return w.config(0).Open })
 		c := w.config(0)
-		w.want(c.LostIn == 0, "after %s the era is %d, and that of the loss %d", way, c.Era, c.LostIn)
+		w.want((c.LostIn != 0) == (way != "return"), "after %s the era is %d, and that of the loss %d", way, c.Era, c.LostIn)
 	}
 }

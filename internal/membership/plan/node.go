@@ -275,6 +275,9 @@ func (p *Planner) Backlog(id cluster.ShardID) (archive string, behind bool) {
 	return "", false
 }
 
+// Unchecked returns cluster.Report.Unchecked, as the shard's head last reported it.
+func (p *Planner) Unchecked(id cluster.ShardID) string { return p.shards[id].unchecked }
+
 // Report takes a replica's report. One from a run that is not registered is ignored.
 func (p *Planner) Report(now time.Duration, peer cluster.Peer, r cluster.Report) {
 	p.advance(now)
@@ -287,7 +290,7 @@ func (p *Planner) Report(now time.Duration, peer cluster.Peer, r cluster.Report)
 	s.reports = slices.DeleteFunc(s.reports, func(old report) bool { return old.from == n || old.stale() })
 	s.reports = append(s.reports, report{Report: r, from: n, session: n.session})
 	if len(s.members) > 0 && s.members[0] == n {
-		s.access = r.Access
+		s.access, s.unchecked = r.Access, r.Unchecked
 	}
 	if r.Committed.Epoch == s.record.Config.LastOpened() {
 		s.committed = later(s.committed, r.Committed)

@@ -80,7 +80,7 @@ func (p *Planner) recover(s *shard) {
 	}
 	p.edit(s, func(r *ShardRecord) {
 		r.assign(assembly, t)
-		if r.AcceptLoss && p.state.Level() >= release.Level2 {
+		if (r.AcceptLoss || t.forced) && p.state.Level() >= release.Level2 {
 			r.Config.LostIn = r.Config.Era
 		}
 	})

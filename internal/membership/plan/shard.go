@@ -20,6 +20,8 @@ type shard struct {
 	folders              []folder
 	// access is what the last head to report has said.
 	access cluster.Access
+	// unchecked is as its head last reported it.
+	unchecked string
 	// committed is the highest commit point that a head has reported to this leader.
 	committed cluster.Position
 	// size is the last known of a full copy, in bytes.

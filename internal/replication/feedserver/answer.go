@@ -3,6 +3,7 @@ package feedserver
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -65,6 +66,9 @@ func (a *answer) await() error {
 		since = a.poll.StartTime()
 	}
 	a.proofs = a.replicas.Prove(a.ctx, a.poll.Places, since, longestWait, stragglersFor)
+	maps.DeleteFunc(a.proofs, func(_ cluster.ShardID, held []store.HeldPart) bool {
+		return slices.ContainsFunc(held, func(part store.HeldPart) bool { return part.MayBeLost(a.poll.Homes) })
+	})
 	// A consumer has paused by itself before its poll. On a busy node each sleep ends late.
 	for end, paused := time.Now().Add(min(a.poll.Wait, longestWait)), changes.Pace; ; paused = 0 {
 		if pause := max(changes.Pace, time.Duration(a.Polls.Load())*lookApart) - paused; pause > 0 && a.poll.Wait > 0 && !sleep.For(a.ctx, pause) {

@@ -116,6 +116,9 @@ func (a *answer) receive(r *http.Request, control *http.ResponseController) erro
 	a.poll.Parts = r.URL.Path == changes.PartsPath
 	a.poll.Alone = r.URL.Query().Has(changes.AloneQuery)
 	a.poll.Receipts = a.poll.Parts && r.URL.Query().Has(changes.ReceiptsQuery)
+	if err == nil && a.poll.Parts {
+		a.poll.Homes, err = changes.DecodeHomes(r.URL.Query().Get(changes.HomesQuery))
+	}
 	return err
 }
 

@@ -23,7 +23,7 @@ func (r *replica) reportAccess() {
 
 func (r *replica) withAccess(report cluster.Report) cluster.Report {
 	report.Access, report.Switch, report.Switches, report.Spell = cluster.Unrestricted, "", 0, 0
-	if report.Backlog, report.Archive = false, ""; r.store == nil {
+	if report.Backlog, report.Archive, report.Unchecked = false, "", ""; r.store == nil {
 		return report
 	}
 	if archive, behind := r.store.Backlog(); behind {
@@ -40,6 +40,7 @@ func (r *replica) withAccess(report cluster.Report) cluster.Report {
 			report.Committed = r.store.Applied()
 		}
 	}
+	report.Unchecked = r.whyUnchecked()
 	origin := r.store.Origin()
 	if settings := r.set.settings.Load(); settings != nil {
 		report.Access = origin.Access(settings.Closes(r.shard))

@@ -23,7 +23,7 @@ type adminCalls struct {
 // audit logs a write that needs an admin, or clears a partition. The head calls it before it proposes
 // the entry, so none takes effect unlogged. It names no ID, since one may be forgotten to erase that name.
 func (r *replica) audit(call *store.Call, reply []byte) {
-	if kind := wire.KindOf(call.Request); roleFor(kind) == transport.Admin {
+	if kind := wire.KindOf(call.Request); roleFor(kind) == transport.Admin && kind != wire.KindReadTrace {
 		calls := adminCalls{call.Origin.(*client), kind, string(wire.PartitionOf(call.Request)), r.chain.Next()}
 		if calls != r.writes.audited {
 			r.writes.audited = calls

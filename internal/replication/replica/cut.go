@@ -42,6 +42,10 @@ type Pause struct {
 func (s *Set) Pause(shard cluster.ShardID, limit time.Duration) (*Pause, error) {
 	p := new(Pause)
 	err := s.asHead(context.Background(), shard, func(r *replica, done func(error)) {
+		if err := r.store.RequireChecked(); err != nil {
+			done(err)
+			return
+		}
 		began, resume := s.now(), r.pause()
 		*p = Pause{replica: r, chain: r.chain, filled: r.writes.filled, resume: sync.OnceFunc(func() {
 			p.Lasted = s.now() - began

@@ -132,6 +132,8 @@ type Store interface {
 	BeginMove(r cluster.HashRange, to cluster.ShardID) error
 	CancelMove()
 	OpenLostRanges()
+	Check() store.Check
+	RequireChecked() error
 	Read(calls []store.Call, reply func(*store.Call, []byte)) (used, work int)
 
 	Parked() (calls, bytes int)

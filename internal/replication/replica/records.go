@@ -49,9 +49,10 @@ func (s *Set) asHeadWhen(ctx context.Context, shard cluster.ShardID, when func(*
 	}
 }
 
+func atOnce(r *replica, _ context.Context, task func()) { r.inbox.do(task) }
+
 // CheckHead returns an error unless this node leads the shard.
 func (s *Set) CheckHead(shard cluster.ShardID) error {
-	atOnce := func(r *replica, _ context.Context, task func()) { r.inbox.do(task) }
 	return s.asHeadWhen(context.Background(), shard, atOnce, func(_ *replica, done func(error)) { done(nil) })
 }
 

@@ -31,6 +31,7 @@ type replica struct {
 	unreplayed atomic.Bool
 	meter      meter
 	progress   progress
+	checking   checking
 
 	// level comes behind the configurations of its map, since a chain that has ended may have a member of an older program.
 	level release.Level

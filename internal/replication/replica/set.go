@@ -22,6 +22,7 @@ import (
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/rounds"
+	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/store"
@@ -75,6 +76,9 @@ const (
 // Set is a node's replicas.
 type Set struct {
 	Options
+	// ChecksDue is raised while a shard is among the Unchecked.
+	ChecksDue wake.Flag
+
 	ctx      context.Context
 	started  time.Time
 	running  sync.WaitGroup
@@ -119,7 +123,7 @@ type Set struct {
 // Start starts a replica for each shard of which the node holds anything.
 // They run until ctx ends.
 func Start(ctx context.Context, o Options) (*Set, error) {
-	s := &Set{Options: o, ctx: ctx, started: o.Scheduler.Now(), fetchPermits: newPermits(o.Scheduler), applyPermits: newPermits(o.Scheduler)}
+	s := &Set{Options: o, ChecksDue: wake.New(), ctx: ctx, started: o.Scheduler.Now(), fetchPermits: newPermits(o.Scheduler), applyPermits: newPermits(o.Scheduler)}
 	s.commitTimes, s.asidePermits = newCommitTimes(), newPermits(o.Scheduler)
 	s.appending = semaphore.NewWeighted(wal.MostAtOnce)
 	s.shelves.init(o.Ledger.Floor(), o.Sizes.MostShare)

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"errors"
 
 	"example.com/catena/internal/base/release"
@@ -13,14 +12,8 @@ import (
 
 // An import brings the effects of calls, so it also brings all that keeps those calls from running again.
 
-// lossVerdict is one that no call leaves. It is followed by a time.
+// lossVerdict is one that no call leaves. In an export of release 0.7.0 it is followed by the time of a loss. No shard stores it.
 var lossVerdict = appendVerdict(nil, &wire.Request{Kind: wire.KindResolve}, &wire.Outcome{Status: wire.TooOld, Reason: wire.ReasonNoOutcome})
-
-// LossRow returns a row that takes the time of a loss to whichever shard adopts it. No shard stores it.
-func LossRow(partition []byte, before ids.Millis) *Row {
-	verdict := appendUvarints(bytes.Clone(lossVerdict), uint64(before))
-	return &Row{NamedIDRow, partition, new(sha256.Sum256([]byte("a loss")))[:], wire.Value{Kind: wire.Bytes, Bytes: verdict}}
-}
 
 // timeAfter returns the first of exactly so many times behind a verdict, or zero for any other value.
 func timeAfter(verdict []byte, count int, v *wire.Value) ids.Millis {
@@ -54,10 +47,10 @@ func (x *execution) adoptFence(r *request, row *wire.Value) error {
 	if latest := x.shardTime() + ids.MostAhead; lost > latest || copied > latest+1 && bytes.Equal(r.Name, standInName(r.Partition, nil)) {
 		return errors.New("it is from a time that is over a minute ahead of this cluster's clocks")
 	}
-	if err := x.checkWritable(r); err != nil {
+	if err := x.checkWritable(r); err != nil && (!x.servesCheck(r) || x.now.Shortage.bars(r)) {
 		return err
 	}
-	x.inheritLoss(lost)
+	x.leaveBehind(lost)
 	if present := cmp.Or(timesOfFence(row)); (row.Bytes == nil || present != 0) && (present < traced || barsMore(r.Verdict, row)) {
 		x.log(&namedID{r.Partition, r.Name, ForWindow(*r.Verdict, x.now.Window)})
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -38,11 +39,14 @@ func TestAnExportHasStandIns(t *testing.T) {
 	o.exported(t).answersWith(wire.TooOld, "the retry of a copied ID", copied)
 }
 
-func TestAnImportTakesTheTimeOfALoss(t *testing.T) {
+func TestAnImportTakesTheTimeOfALossUnderRelease07(t *testing.T) {
 	b := newBranches(t)
-	b.wait(time.Second)
-	b.home.adopts(LossRow([]byte("p"), clockAt(b.home.clock.Wall)))
-	b.pays(wire.TooOld, "a call from before the loss", unnamed)
+	b.wait(2 * time.Hour)
+	lost := appendUvarints(bytes.Clone(lossVerdict), uint64(clockAt(startClock.Wall)+1))
+	b.home.adopts(&Row{NamedIDRow, []byte("p"), []byte("a loss"), wire.Value{Kind: wire.Bytes, Bytes: lost}})
+	if status := b.update("runner-up"); status != wire.TooOld {
+		t.Errorf("a call from before the loss got the status %d", status)
+	}
 }
 
 func TestAnExportHasTheTraceOfAPartThatItSettles(t *testing.T) {

@@ -23,7 +23,7 @@ type Carried struct {
 	Resumed ids.Millis `json:"-"`
 	// Copied is past every stand-in's time. A backup needs none, since its restore finds it in the rows.
 	Copied ids.Millis `json:"-"`
-	// Lost is a time before which a forced recovery may have lost outcomes.
+	// Lost is the time of a loss that the receiver must check. It is zero from level 3 on, where only a checked shard gives rows.
 	Lost ids.Millis `json:"lost_before_ms,omitzero"`
 }
 
@@ -40,9 +40,11 @@ func (m *meta) carried() Carried {
 }
 
 func (m *meta) carry(c Carried) {
+	lost := c.Lost
 	c = c.Join(m.carried())
 	if m.version, m.horizon.Edge = c.Version, c.Edge; m.level > release.Level0 {
-		m.time, m.inherited, m.resumed, m.copied, m.lost.before = c.Time, c.Inherited, c.Resumed, c.Copied, c.Lost
+		m.time, m.inherited, m.resumed, m.copied = c.Time, c.Inherited, c.Resumed, c.Copied
+		m.inheritLoss(lost)
 		m.raiseEarliest(c.Earliest)
 	}
 }

@@ -38,7 +38,7 @@ var fates = map[string]fate{
 	"earliest":  {inCarried, inCarried, "as its backup, and with each mark", "as BareEarliestCallRow"},
 	"inherited": {inCarried, inCarried, "as its backup", "it has no holds"},
 	"copied":    {inCarried, "with each stand-in", "with each stand-in", "with each stand-in"},
-	"lost":      {inCarried, inCarried, "as its backup", "as LossRow"},
+	"lost":      {inCarried, inCarried, "as its backup, and with each trace", "it has only checked shards, with their traces"},
 	"resumed":   {inCarried, "the restore sets it", "the restore sets it", "deadlines are absolute"},
 }
 

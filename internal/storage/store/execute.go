@@ -270,6 +270,9 @@ func (x *execution) start() {
 	if x.issuer != nil {
 		x.payload = x.header.appendRecord(x.payload, x.issuer, 0)
 	}
+	if x.hasNewLoss() {
+		x.payload = x.header.appendRecord(x.payload, x.newLoss(), 0)
+	}
 }
 
 // newPayload gives a small payload no buffer, of which it would leave most unused.

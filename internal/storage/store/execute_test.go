@@ -57,7 +57,7 @@ func sampleRecords() []Record {
 		&BeginRestore{Backup: "b", Version: 9, Edge: 8, Time: 7}, &LoadRows{Backup: "b", Source: 3, Rows: row.Append(nil)}, &FinishRestore{Backup: "b", Rows: 1},
 		&Effects{Partition: []byte("p"), Prefixes: [][]byte{[]byte("x")}, Writes: setGold(100).Writes},
 		&newHorizon{ids.Horizon{Edge: 5}}, &newIssuer{version: 50}, &newEarliest{5}, new(ComputeChecksum), &Switch{Kind: Thaw}, assignTo(0, 70),
-		&namedID{partition: []byte("p"), name: []byte("id")}, &Expiry{[]byte("p"), [][]byte{[]byte("k")}}, &Swept{5}, &SetFeed{hourOfFeed}, &newFloors{feed.Floors{Time: 3}, true}, &archivedUpTo{3, 4}, &loss{3, 1}, &KeepCut{someCut}, &Rewrite{Receipt: []byte("r"), Effects: Effects{Partition: []byte("p")}}, &LockStep{Act: TakeLock, Seen: 1 << 62, Receipt: []byte{}, Effects: Effects{Partition: []byte("other")}}, &Replay{Backup: "b"}, &StopReplay{"b", 1}, &FinishReplay{Backup: "b"},
+		&namedID{partition: []byte("p"), name: []byte("id")}, &Expiry{[]byte("p"), [][]byte{[]byte("k")}}, &Swept{5}, &SetFeed{hourOfFeed}, &newFloors{feed.Floors{Time: 3}, true}, &archivedUpTo{3, 4}, &loss{3, 1, 2}, &level2Loss{loss{before: 3, era: 1}}, &KeepCut{someCut}, &Rewrite{Receipt: []byte("r"), Effects: Effects{Partition: []byte("p")}}, &LockStep{Act: TakeLock, Seen: 1 << 62, Receipt: []byte{}, Effects: Effects{Partition: []byte("other")}}, &Replay{Backup: "b"}, &StopReplay{"b", 1}, &FinishReplay{Backup: "b"},
 		&SetSlot{changes.Slot{Archive: "a", Time: 3}},
 		&Redecide{Decision: (&cross.Decision{Label: cross.Label("\x01i\x01h"), Guests: []cross.Guest{{Ticket: 1, Partition: []byte("g")}}}).Append(nil)},
 		&Move{Message: move.Message{Verb: move.Surveyed, Version: 60, Body: []byte{}, Pending: []byte{}}},

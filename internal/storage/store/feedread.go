@@ -3,10 +3,12 @@ package store
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/feed"
+	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/packs"
 )
 
@@ -43,13 +45,21 @@ type HeldPart struct {
 	Partition []byte
 	// Version is that of its hold.
 	Version wire.Version
+	// arrived is when its call reached the home.
+	home    []byte
+	arrived ids.Millis
+}
+
+// MayBeLost reports whether it is of a commit that one of these homes may have lost. homes may be nil.
+func (p *HeldPart) MayBeLost(homes *changes.Homes) bool {
+	return homes != nil && int64(p.arrived) <= homes.Before && homes.Has(p.home)
 }
 
 // HeldParts returns those that the feed may yet get. Only the owner may call it.
 func (s *Shard) HeldParts() (parts []HeldPart) {
 	for _, h := range s.pending.Table().Holds() {
 		if h.Changes() && !h.IsLock() {
-			parts = append(parts, HeldPart{bytes.Clone(h.Partition), h.Ticket})
+			parts = append(parts, HeldPart{bytes.Clone(h.Partition), h.Ticket, bytes.Clone(h.Label.Home()), clockAt(time.Unix(0, int64(h.Age)))})
 		}
 	}
 	return parts

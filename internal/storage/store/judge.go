@@ -16,7 +16,7 @@ var (
 	errIDReused   = errors.New("the request ID was used for a different request")
 	errOutOfSight = errors.New("the outcome of this ID needs a certificate that may read every partition of its commit")
 	errClockAhead = errors.New("the time in the request ID is more than a minute ahead of the server's clock")
-	errCopied     = tooOld("this ID had an outcome, or had expired, before its partition was copied or imported, and never runs again")
+	errCopied     = tooOld(HasStandIn)
 )
 
 var refusals = [...]error{
@@ -28,7 +28,8 @@ var refusals = [...]error{
 	ids.Hidden:         errOutOfSight,
 	ids.Undone:         tooOld("a restore of the partition has undone this ID's commit, and the ID never runs again"),
 	ids.Copied:         errCopied,
-	ids.MayBeLost:      errMayBeLost,
+	ids.MayBeLost:      tooOld(MayBeLost),
+	ids.Wait:           errCallUnchecked,
 }
 
 func tooOld(message string) declined {
@@ -60,14 +61,13 @@ func (x *execution) shardState() ids.State {
 	m := &x.overlay.meta
 	return ids.State{
 		Time: x.shardTime(), Clock: x.clock, Edge: m.horizon.Edge, Window: ids.Millis(x.now.Window.Milliseconds()),
-		Earliest: m.earliestAt(x.header.level), Frozen: m.origin.Frozen, CancelsFrom: m.cancelsFrom(),
+		Earliest: m.earliestAt(x.header.level), Frozen: m.origin.Frozen, Unchecked: x.uncheckedBefore(m),
 	}
 }
 
 // stateOf fills in s, and returns the ID's verdict or nil. It leaves the name's mark in r.
 func (x *execution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict []byte, err error) {
 	*s = x.shardState()
-	s.RunsFrom = x.overlay.meta.runsFrom(r)
 	var row wire.Value
 	switch {
 	case c.Named:
@@ -89,6 +89,9 @@ func (x *execution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict []by
 	if err == nil && c.Named && x.header.level > release.Level0 && (!s.Recorded || c.BeginsAfter(s.Outcome.End)) {
 		r.mark, err = x.markOf(r)
 		s.Mark = r.mark
+	}
+	if err == nil && c.Named && !s.Recorded && c.ReliesOnGuests() {
+		s.Trace, err = x.traceAt(homeTraceName(r.Partition, r.Name))
 	}
 	return row.Bytes, err
 }

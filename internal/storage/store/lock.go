@@ -146,7 +146,7 @@ func (s *Shard) checkLock(r *request, call *Call, read bool) error {
 	} else {
 		lock = s.newestPending().Lock(r.Partition)
 	}
-	if lock == nil || call.isInternal() && !(call.isErrand() && call.turn.Errand.Verb == cross.Prepare) {
+	if lock == nil || s.servesCheck(r) || call.isInternal() && !(call.isErrand() && call.turn.Errand.Verb == cross.Prepare) {
 		return nil
 	}
 	return lockedOut

@@ -4,17 +4,52 @@ import (
 	"testing"
 	"time"
 
+	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/feed"
 	"example.com/catena/internal/storage/store/ids"
 )
 
-// recoverHome is loseHome on an operator's word, of which the new head is told.
+// recoverHome is loseHome on an operator's word, with the check that follows.
 func (b *branches) recoverHome(t *testing.T) {
 	b.loseHome(t)
+	b.tellOfLoss()
+	b.check()
+}
+
+func (b *branches) tellOfLoss() {
 	b.home.clock.Issuer.Era, b.home.clock.LostIn = 1, 1
+	b.home.Configure(&cluster.Config{LostIn: 1})
 	b.home.outcome(commitAt(b.home.clock.Wall, 2, add("other", 1)))
+}
+
+// check does what the job does, and returns how many traces it has brought.
+func (b *branches) check() (adopted int) {
+	t, job := b.home.t, b.home.Check()
+	t.Helper()
+	q := changes.Question{Parts: true, Since: int64(job.Since()), Homes: job.Homes()}
+	for place, more := (changes.Place{HashRange: cluster.AllHashes, Stage: changes.Starting}), true; more; {
+		page := must(b.guest.ReadFeed(new(feed.Reader), &q, place, feed.Budget{Bytes: 1 << 20}))
+		check(t, changes.Each(page.Records, func(r *changes.Record) {
+			part, is := job.PartIn(r)
+			if !is {
+				return
+			}
+			var answer wire.Outcome
+			if part.Named {
+				answer = b.guest.outcome(part.Question())
+			}
+			if adoption := part.Adoption(&answer, clockAt(b.home.clock.Wall), b.home.clock.Window); adoption != nil {
+				b.home.answersWith(wire.Applied, "an adoption", adoption)
+				adopted++
+			}
+		}))
+		place, more = page.Next[0], page.Behind
+	}
+	b.home.commitRecords(job.End())
+	return adopted
 }
 
 // resolves asks about the ID that send uses. began may be zero.
@@ -29,37 +64,149 @@ func (b *branches) resolves(want wire.Status, keep time.Duration, began int64) {
 	}
 }
 
-func TestAResolveReportsNoCancellationAfterALoss(t *testing.T) {
+func TestAfterALossAResolveCancelsJustTheCallsThatNoGuestHasApplied(t *testing.T) {
 	for _, keep := range []time.Duration{unnamed, 0} {
 		for _, began := range []int64{0, startClock.Wall.UnixMilli(), startClock.Wall.Add(50 * time.Second).UnixMilli()} {
-			for _, hasRun := range []bool{true, false} {
+			for hasRun, want := range map[bool]wire.Status{true: wire.TooOld, false: wire.Refused} {
 				b := newBranches(t)
 				if hasRun {
 					b.pays(wire.Applied, "the first call", keep)
 				}
-				b.recoverHome(t)
-				b.resolves(wire.TooOld, keep, began)
-				b.resolves(wire.TooOld, keep, began)
-				b.pays(wire.TooOld, "a late attempt", keep)
+				b.loseHome(t)
+				b.tellOfLoss()
+				b.resolves(wire.Retryable, keep, began)
+				b.pays(wire.Retryable, "a retry before the check", keep)
+				b.check()
+				b.resolves(want, keep, began)
+				b.resolves(want, keep, began)
+				b.pays(want, "a late attempt", keep)
+				b.home.flush()
+				b.home.reopen()
 				b.wait(5 * time.Minute)
-				b.pays(wire.TooOld, "a later delivery", keep)
-				b.resolves(wire.TooOld, keep, b.home.clock.Wall.UnixMilli())
+				b.pays(want, "a later delivery", keep)
+				b.resolves(want, keep, b.home.clock.Wall.UnixMilli())
 			}
 		}
 	}
 }
 
-func TestOnlyACallFromAfterALossIsToldOfItsCancellation(t *testing.T) {
+func TestAnUncheckedShardGivesNoCutAndAFreezeDoesNotStopItsCheck(t *testing.T) {
 	b := newBranches(t)
-	b.recoverHome(t)
+	b.pays(wire.Applied, "the call", 0)
+	b.loseHome(t)
+	b.tellOfLoss()
+	b.home.commitRecords(&Switch{Kind: Freeze})
 	b.home.flush()
 	b.home.reopen()
-	b.wait(2 * time.Minute)
-	for range 2 {
-		b.resolves(wire.Refused, 0, b.home.clock.Wall.UnixMilli())
-		b.resolves(wire.TooOld, 0, startClock.Wall.UnixMilli())
-		b.resolves(wire.TooOld, 0, 0)
+	if b.home.RequireChecked() == nil {
+		t.Error("the shard gives a cut that lacks a trace")
 	}
+	b.check()
+	check(t, b.home.RequireChecked())
+	b.home.clock.LostIn = 0
+	b.home = b.home.exported(t)
+	b.resolves(wire.TooOld, 0, 0)
+}
+
+func TestACheckReadsOnlyThePartsSinceTheLastSurvivingTime(t *testing.T) {
+	b := newBranches(t)
+	b.pays(wire.Applied, "a call that survives", unnamed)
+	b.wait(time.Second)
+	b.home.write(add("other", 1))
+	older := b.home.log
+	b.wait(time.Second)
+	b.pays(wire.Applied, "a call that is lost", 0)
+	b.loseHome(t)
+	for _, e := range older {
+		b.home.commitPayload(e.Payload)
+	}
+	// An operator's record may be the first that the new head logs.
+	b.home.clock.LostIn = 1
+	b.home.commitRecords(&Switch{Kind: Thaw})
+	if adopted := b.check(); adopted != 1 {
+		t.Errorf("the check has brought %d traces", adopted)
+	}
+	b.resolves(wire.TooOld, 0, 0)
+}
+
+func TestARefillAfterTheCheckNeedsAnother(t *testing.T) {
+	b := newBranches(t)
+	o := b.home
+	o.clock.LostIn = 1
+	o.commitRecords(&Switch{Kind: Freeze})
+	early := o.Check()
+	if o.RequireChecked() == nil || !early.Due || !o.Check().Refillable {
+		t.Fatalf("an empty, frozen shard has the check %+v", o.Check())
+	}
+	b.check()
+	b.wait(time.Second)
+	o.commitRecords(&BeginRestore{Backup: "b", Version: 1 << 50})
+	during := o.Check()
+	if _, err := o.ExecuteRecord(during.End(), o.now()); err == nil || during.Open {
+		t.Error("a check runs amid the refill")
+	}
+	o.commitRecords(&FinishRestore{Backup: "b"})
+	if _, err := o.ExecuteRecord(early.End(), o.now()); err == nil || !o.Check().Due || o.Origin().Stage != Restored {
+		t.Errorf("the refilled shard has the check %+v, and an earlier one ends with %v", o.Check(), err)
+	}
+}
+
+func TestAtLevel2EachHeadChecksUntilLevel3RecordsIt(t *testing.T) {
+	b := newBranches(t)
+	b.home.clock.Level, b.guest.clock.Level = release.Level2, release.Level2
+	b.update("winner")
+	b.recoverHome(t)
+	for _, level := range []release.Level{release.Level2, release.Level3} {
+		if status := b.update("runner-up"); status != wire.TooOld || b.home.applied.level != release.Level2 {
+			t.Fatalf("after the check the update gets the status %d, at level %d", status, b.home.applied.level)
+		}
+		b.home.DropUncommitted()
+		b.resolves(wire.Retryable, 0, 0)
+		b.home.clock.Level = level
+		b.check()
+	}
+	b.home.DropUncommitted()
+	b.resolves(wire.Refused, 0, 0)
+}
+
+func TestAReplayTakesTheTracesOfACheck(t *testing.T) {
+	b, older, standby := newBranches(t), newOffice(t), newOffice(t)
+	older.commitRecords(&SetFeed{hourOfFeed})
+	place := changes.Place{HashRange: cluster.AllHashes, Version: older.applied.version}
+	standby.commitRecords(&BeginRestore{Backup: "b", Version: 1 << 50})
+	b.pays(wire.Applied, "the call", 0)
+
+	b.home = older
+	b.wait(time.Second)
+	b.tellOfLoss()
+	b.check()
+	page := must(older.ReadFeed(new(feed.Reader), &changes.Question{Raw: true}, place, feed.Budget{Bytes: 1 << 20}))
+	step := must(DecodeStep(EncodeStep(&Replay{Backup: "b", Next: ReplayPoint{Count: 1}, Records: page.Records}, older.clock.Wall)))
+	standby.commitRecords(step, &FinishReplay{"b", ReplayPoint{Count: 1}})
+	b.home = standby
+	b.resolves(wire.TooOld, 0, 0)
+}
+
+func TestAPlainResolveBarsAnEndedNameOnlyBrieflyAfterALoss(t *testing.T) {
+	b := newBranches(t)
+	b.recoverHome(t)
+	b.pays(wire.Applied, "the first use", time.Second)
+	b.wait(time.Minute)
+	// The harness would take a parked call of the sweep for the resolve.
+	b.home.sweepAll()
+	b.resolves(wire.TooOld, 0, 0)
+	b.wait(24 * time.Hour)
+	b.home.sweepAll()
+	b.pays(wire.Applied, "the next day's call", time.Second)
+}
+
+func TestACheckBarsNoNameThatHasEnded(t *testing.T) {
+	b := newBranches(t)
+	b.pays(wire.Applied, "the first use", time.Second)
+	b.wait(24 * time.Hour)
+	b.guest.sweepAll()
+	b.recoverHome(t)
+	b.pays(wire.Applied, "the next day's call", time.Second)
 }
 
 func TestAResolveLiftsNoTraceOfANamesSecondUse(t *testing.T) {
@@ -70,8 +217,9 @@ func TestAResolveLiftsNoTraceOfANamesSecondUse(t *testing.T) {
 	older := b.home.exported(t)
 	b.pays(wire.Applied, "the second use", time.Hour)
 	b.home = older
-	b.home.clock.LostIn = 1
 	b.wait(time.Second)
+	b.tellOfLoss()
+	b.check()
 	b.resolves(wire.TooOld, 0, 0)
 	b.wait(2 * time.Minute)
 	b.pays(wire.TooOld, "its second delivery", time.Hour)

@@ -61,7 +61,7 @@ func (s *Shard) Configure(c *cluster.Config) {
 	if c.Doubt != s.doubt {
 		s.mover.survey = nil
 	}
-	s.doubt, s.shardCount, s.hasLost, s.mover.stirred = c.Doubt, c.Count, c.LostIn != 0, true
+	s.doubt, s.shardCount, s.lostIn, s.mover.stirred = c.Doubt, c.Count, c.LostIn, true
 	if s.marked, s.recordedSpell = c.Spell.Moving(), 0; c.SpellIn == c.Epoch {
 		s.recordedSpell = c.Spell
 	}
@@ -76,8 +76,10 @@ func (s *Shard) InDoubt() bool { return s.inDoubt(&s.applied) }
 // Moving reports whether ExecuteMove has work even if it is given no message. tick says that time-outs are to be looked at.
 func (s *Shard) Moving(tick bool) bool {
 	v := &s.mover
-	if s.shardCount == 0 || !s.usable() {
-		return s.usable() && v.stirred && s.hasLost
+	if s.usable() && (v.stirred || tick) && s.applied.lacksLoss(s.lostIn) {
+		return true
+	} else if s.shardCount == 0 || !s.usable() {
+		return false
 	}
 	return v.stirred || tick && (v.sending != nil || v.adopt || !s.applied.moves.Idle() || s.inDoubt(&s.applied)) ||
 		v.sending.wantsPage(s.env.movePage()) && s.scanIsDue(v.sending.scan) || v.erasure != nil && v.erasedAt <= s.applied.position.Seq && s.scanIsDue(v.erasure)

@@ -84,6 +84,9 @@ func (s *Shard) checkSource(state *meta, r cluster.HashRange) error {
 	if s.inDoubt(state) {
 		return errInDoubt
 	}
+	if err := s.RequireChecked(); err != nil {
+		return err
+	}
 	parts := s.ownersIn(state).RangesOf(s.id, r)
 	for i, next := 0, r.First; i < len(parts) && parts[i].First == next; i++ {
 		if next = parts[i].Last + 1; parts[i].Last == r.Last {
@@ -166,6 +169,7 @@ func (x *execution) hearAsSource(m *move.Message) {
 		reclaim.Version, reclaim.Pending = m.Version, out.Pending
 		if x.reaches(&Move{Message: reclaim}) {
 			x.logMove(reclaim)
+			x.uncheck()
 		}
 	}
 }

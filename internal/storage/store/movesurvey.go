@@ -84,5 +84,8 @@ func (x *execution) conclude(end move.Message, doubted bool) {
 		if doubted || step.Verb == move.Claim && !owned {
 			x.logMove(step)
 		}
+		if step.Verb == move.Claim && !owned {
+			x.uncheck()
+		}
 	}
 }

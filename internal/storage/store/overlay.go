@@ -36,6 +36,9 @@ type overlay struct {
 	// lastLoad is the last entry that loads rows. The layers lack those.
 	lastLoad cluster.Seq
 	oldHolds oldHolds
+	// checked is a loss whose check this head has ended below level 3. checkWanted says that something has waited for one.
+	checked     loss
+	checkWanted bool
 }
 
 // executed is what Apply must find of an entry, and of the state after it.

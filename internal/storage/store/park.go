@@ -118,6 +118,9 @@ func (v *view) wantID(r *request) {
 		for _, name := range r.markNames(m) {
 			v.want(space, name, true)
 		}
+		if call := r.asCall(); call.ReliesOnGuests() {
+			v.want(space, homeTraceName(r.Partition, r.Name), true)
+		}
 	}
 	v.wantStandIn(r)
 	if verdict, err := v.verdict(space, id); !errors.Is(err, errCold) {

@@ -56,8 +56,9 @@ const (
 	kindLockStep
 	kindRedecide
 	kindArchived
-	kindLoss
+	kindLevel2Loss
 	kindSlot
+	kindLoss
 )
 
 // hasNotes is a bit of a stored kind. The record is then followed by a string of txn.Result.Notes.
@@ -103,8 +104,9 @@ var recordKinds = map[recordKind]recordTraits{
 	kindLockStep:      {name: "a partition's lock", blank: blank[LockStep], level: release.Level2, versioned: true, step: true},
 	kindRedecide:      {name: "a decision from a backup", blank: blank[Redecide], level: release.Level2, versioned: true, step: true},
 	kindArchived:      {name: "the archive's time", blank: blank[archivedUpTo], level: release.Level2},
-	kindLoss:          {name: "a loss", blank: blank[loss], level: release.Level2},
+	kindLevel2Loss:    {name: "a loss", blank: blank[level2Loss], level: release.Level2},
 	kindSlot:          {name: "an archive's slot", blank: blank[SetSlot], level: release.Level3, step: true},
+	kindLoss:          {name: "a loss or its check", blank: blank[loss], level: release.Level3},
 }
 
 func blank[T any, P interface {

@@ -125,7 +125,9 @@ func (b *BeginRestore) decode(body *wire.Decoder) {
 func (b BeginRestore) logEarliest(x *execution) Record {
 	if x.header.level > release.Level0 && (x.overlay.meta.origin.Stage == Empty || x.overlay.meta.origin.restores(b.Backup)) {
 		x.leaveBehind(b.Earliest)
-		x.inheritLoss(b.Lost)
+		if x.noteLoss(); x.overlay.meta.origin.Stage == Empty && (b.Lost != 0 || x.overlay.meta.lost != loss{}) {
+			x.uncheck()
+		}
 	}
 	b.Earliest, b.Lost = 0, 0
 	return &b

@@ -10,7 +10,7 @@ import (
 )
 
 // The copy or import of a partition brings the effects of expiring IDs that the shard may not know. It leaves a stand-in for
-// each ID, so that none runs again. That is a tombstone which never counts over an applied outcome of the shard's own.
+// each ID, so that none runs again. So does the check after a loss. That is a tombstone which never counts over an applied outcome of the shard's own.
 
 // StandIn returns the row for an expiring ID that has this verdict in the source.
 func StandIn(partition, id, verdict []byte, window time.Duration) txn.Write {

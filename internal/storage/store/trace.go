@@ -20,6 +20,7 @@ import (
 //
 // So each guest keeps a trace of the ID among its own. A home asks for a part only if it has no outcome for the ID, and tells
 // which calls the name's mark covers. If the trace is of any other call, the home has lost it. No shard need know of the recovery.
+// A call with other guests, or none, is stopped by the home once the traces have come there: see loss.go.
 
 var splitByLoss = declined((&wire.Outcome{
 	Status:  wire.TooOld,
@@ -119,7 +120,7 @@ func (x *execution) checkTrace(r *request, m *cross.Message) error {
 	if err != nil {
 		return err
 	}
-	if times, found := bytes.CutPrefix(verdict, traceVerdict); found && (len(trace.Name) == 0 || r.mayRepeat(times, m.Fenced)) {
+	if bytes.HasPrefix(verdict, traceVerdict) && (len(trace.Name) == 0 || traceIn(&wire.Value{Bytes: verdict}).Bars(new(r.asCall()), ids.Millis(m.Fenced))) {
 		return splitByLoss
 	}
 	// A lost home's Commit may still be on its way to a hold, which has no trace until then.
@@ -128,13 +129,6 @@ func (x *execution) checkTrace(r *request, m *cross.Message) error {
 		return errHeld
 	}
 	return nil
-}
-
-// mayRepeat reports whether the use of a name that has left these times in a trace is unknown to its home, and may be that of this call.
-func (r *request) mayRepeat(times []byte, fenced int64) bool {
-	d := wire.NewDecoder(times)
-	began, end := int64(d.Uvarint()), int64(d.Uvarint())
-	return began >= fenced && (end == 0 || r.undated() || r.Began < end)
 }
 
 // oldHolds spares most parts a look at every hold. It has the labels of all that are old enough to have outlasted a recovery.

@@ -1,11 +1,9 @@
 package store
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -36,13 +34,16 @@ func TestAnUpdateWithOtherGuestsCommitsOnceAfterALoss(t *testing.T) {
 	gets(wire.TooOld, "a run with another guest", "runner-up")
 }
 
-func TestANewUpdateWithOtherGuestsCommitsOnceAfterALoss(t *testing.T) {
-	b := newBranches(t)
-	b.update("winner")
-	b.recoverHome(t)
-	var broken error
-	if b.ahead = b.home.clock.Wall.Sub(startClock.Wall); b.update("runner-up") == wire.Applied {
-		broken = errors.New("both guests are paid")
+func TestNoBeginningLetsAnUpdateCommitAgainAfterALoss(t *testing.T) {
+	// A beginning of zero is none.
+	undated := time.UnixMilli(0).Sub(startClock.Wall)
+	for name, ahead := range map[string][2]time.Duration{"new call": {0, 2 * time.Second}, "fast clock": {30 * time.Second, 30 * time.Second}, "undated": {undated, undated}} {
+		b := newBranches(t)
+		b.ahead = ahead[0]
+		first := b.update("winner")
+		b.recoverHome(t)
+		if b.ahead = ahead[1]; first != wire.Applied || b.update("runner-up") != wire.TooOld {
+			t.Errorf("%s: the first run got the status %d, and the next is not too old", name, first)
+		}
 	}
-	knownbug.Shows(t, "after the loss of its home, a new call with a name commits again if none of its guests has a trace", broken)
 }

@@ -17,6 +17,8 @@ func (x *execution) run(r *request) error {
 	}
 	if r.Kind.EditsID() {
 		return x.editID(r)
+	} else if r.Kind == wire.KindReadTrace {
+		return x.readTrace(r)
 	}
 	var state ids.State
 	call := r.asCall()
@@ -41,6 +43,9 @@ func (x *execution) run(r *request) error {
 		x.addMark(r, ruling.Mark)
 	}
 	switch err := refusalIn(ruling); {
+	case ruling.Answer == ids.Wait:
+		x.overlay.checkWanted = true
+		return err
 	case err != nil:
 		return err
 	case ruling.Answer == ids.Replay:
@@ -65,7 +70,7 @@ func (x *execution) runFirst(r *request, answer ids.Answer) error {
 		x.record(r, &txn.Result{Outcome: wire.Outcome{Status: wire.TooOld}})
 		return nil
 	case answer == ids.Cancel:
-		x.cancel(r)
+		x.record(r, &txn.Result{Outcome: wire.Outcome{Status: wire.Refused, Reason: wire.ReasonCancelled}})
 		return nil
 	}
 	result, moved, err := x.commit(r)

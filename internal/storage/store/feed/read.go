@@ -288,6 +288,8 @@ func (r *Reader) take(at changes.Run, body []byte) error {
 	switch partition := changes.PartitionOf(body); {
 	case len(partition) == 0 || r.question.Parts && !changes.IsJoint(body):
 		return nil
+	case r.question.Homes != nil && !r.question.Homes.Has(changes.HomeOf(body)):
+		return nil
 	case r.wants(partition):
 	case r.leavesOut(partition):
 		return changes.ErrLeftOut

@@ -26,8 +26,8 @@ type State struct {
 	// Earliest is past the fence of every mark that the shard has dropped, or has been given with an end.
 	Earliest Millis
 	Frozen   bool
-	// RunsFrom and CancelsFrom are when this call must have begun for no forced recovery to have lost a run of it, or zero.
-	RunsFrom, CancelsFrom Millis
+	// Unchecked is the time of a forced recovery after which the shard has yet to learn what its guests have applied, or zero.
+	Unchecked Millis
 
 	// Recorded says that the ID has an Outcome.
 	Recorded bool
@@ -37,6 +37,19 @@ type State struct {
 	// StandIn says that an expiring ID had an outcome, or had expired, where its partition's rows have come from.
 	// Beside an outcome it says that this is a refusal, and that those rows may have the commit.
 	StandIn bool
+	// Trace is what a guest has told of the name. It is needed only for a call that ReliesOnGuests, and finds no outcome.
+	Trace Trace
+}
+
+// Trace is what a guest keeps of a named ID whose commit has changed it. The zero value is none.
+type Trace struct {
+	// Began is when the call began, and End a time by which the ID ends, or zero for never.
+	Began, End Millis
+}
+
+// Bars reports whether the traced use may be that of the call, and is unknown to a home whose mark passes the calls from a time on.
+func (t Trace) Bars(c *Call, from Millis) bool {
+	return t.Began != 0 && t.Began >= from && (t.End == 0 || !c.Dated || c.Began < t.End)
 }
 
 // Outcome is what matters of the one that an ID has.
@@ -83,6 +96,8 @@ const (
 	Copied
 	// MayBeLost is for a call whose outcome a forced recovery may have lost.
 	MayBeLost
+	// Wait is for a call that may be repeated, and is judged once the shard is checked.
+	Wait
 )
 
 // Ruling is all that follows for a call.
@@ -105,12 +120,16 @@ func Judge(c *Call, s *State) Ruling {
 		return judgeRepeat(c, s)
 	case c.Kind == wire.KindPeek:
 		return Ruling{Answer: NoOutcome}
+	case !c.ReliesOnGuests():
+	case s.Unchecked != 0 && (c.Named || c.Began <= s.Unchecked+MostAhead):
+		return Ruling{Answer: Wait}
+	case s.Trace.Bars(c, s.Mark.From):
+		// This comes before the mark, since a resolve would raise that past the trace.
+		return Ruling{Answer: MayBeLost}
 	}
 	switch ruling := judgeBeginning(c, s); {
 	case ruling.Answer != Run:
 		return ruling
-	case c.Began != 0 && c.Began < s.RunsFrom:
-		return Ruling{Answer: MayBeLost}
 	case !c.Named && c.Began < s.Clock-s.Window:
 		return Ruling{Answer: Expire}
 	case c.Kind == wire.KindResolve:
@@ -130,9 +149,9 @@ func judgeBeginning(c *Call, s *State) Ruling {
 	case s.Mark.Until <= s.Time:
 	case c.Kind != wire.KindResolve:
 		return Ruling{Answer: NeedsBeginning}
-	case s.CancelsFrom == 0:
+	default:
 		// The resolve may be about the use that has gone, so it can report no cancellation. Or it may be about a call that is
-		// on its way, which it stops for good. After a loss it is recorded instead, since a mark would lift a lost use's traces.
+		// on its way, which it stops for good.
 		return Ruling{Answer: NeedsBeginning, Mark: s.markOfAllBegun()}
 	}
 	return Ruling{Answer: Run}
@@ -142,7 +161,7 @@ func judgeBeginning(c *Call, s *State) Ruling {
 func judgeRepeat(c *Call, s *State) (ruling Ruling) {
 	o := &s.Outcome
 	switch {
-	case o.TooOld && c.MayPrecede(s.CancelsFrom), c.MayPrecede(o.Stamp.SureFrom):
+	case c.MayPrecede(o.Stamp.SureFrom):
 		ruling.Answer = MayBeLost
 	case o.TooOld:
 		ruling.Answer = Expired
@@ -192,6 +211,11 @@ func (s *State) Fence() Fence {
 func (s *State) markOfAllBegun() Mark {
 	latest := s.Time + MostAhead
 	return Mark{Fence{min(max(s.Time, s.Mark.From), latest) + 1, latest + 1}, Never}
+}
+
+// ReliesOnGuests reports whether a missing outcome is enough for the call only if no guest has a part under its ID. Any run of an update may have had guests.
+func (c *Call) ReliesOnGuests() bool {
+	return c.Spans || c.Kind == wire.KindUpdate || c.Kind == wire.KindResolve
 }
 
 // BeginsAfter reports whether the call's clock is past the end of an ID, which is zero for none.

@@ -90,7 +90,16 @@ func TestJudge(t *testing.T) {
 		{"one that the mark covers", dated(commit, noon, 0), State{Recorded: true, Outcome: overdue, Mark: marked.Mark}, Ruling{Answer: Replay}},
 		{"one in a frozen shard", dated(commit, noon, 0), State{Recorded: true, Outcome: overdue, Frozen: true}, Ruling{Answer: Replay}},
 
-		{"a call from before a loss", dated(commit, noon-1, 0), State{RunsFrom: noon}, Ruling{Answer: MayBeLost}},
+		{"a commit in one partition of an unchecked shard", dated(commit, noon, 0), State{Unchecked: noon}, Ruling{Answer: Run}},
+		{"one over several", Call{Kind: commit, Spans: true, Began: noon + minute}, State{Unchecked: noon}, Ruling{Answer: Wait}},
+		{"one whose ID is from after the loss", Call{Kind: commit, Spans: true, Began: noon}, State{Unchecked: noon - minute - 1}, Ruling{Answer: Run}},
+		{"an update with a name, however new", dated(wire.KindUpdate, noon, 0), State{Unchecked: noon - hour}, Ruling{Answer: Wait}},
+		{"a resolve", undated(resolve), State{Unchecked: noon}, Ruling{Answer: Wait}},
+		{"one of an ID that has survived", undated(resolve), State{Unchecked: noon, Recorded: true}, Ruling{Answer: Replay}},
+		{"an update whose name has a trace", dated(wire.KindUpdate, noon, 0), State{Trace: Trace{noon - hour, noon + 1}}, Ruling{Answer: MayBeLost}},
+		{"one from after its end", dated(wire.KindUpdate, noon, 0), State{Trace: Trace{noon - hour, noon}}, Ruling{Answer: Run}},
+		{"one whose mark covers the trace", dated(wire.KindUpdate, fence.From, 0), State{Mark: marked.Mark, Trace: Trace{Began: fence.From - 1}}, Ruling{Answer: Run}},
+		{"a resolve, which must not lift a later trace", undated(resolve), State{Mark: marked.Mark, Trace: Trace{Began: fence.From}}, Ruling{Answer: MayBeLost}},
 		{"a cancellation that is not sure of it", undated(resolve), recorded(Outcome{Stamp: Stamp{SureFrom: noon}}), Ruling{Answer: MayBeLost}},
 	} {
 		c.state.Time, c.state.Clock, c.state.Window = noon, noon, 10*minute
