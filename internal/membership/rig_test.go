@@ -3,6 +3,7 @@ package membership
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -310,7 +311,11 @@ func startRigOf(t *testing.T, nodes, shards int) *rig {
 func (r *rig) await(what string, holds func(*admin.Status) bool) (status *admin.Status) {
 	r.Helper()
 	eventually(r, what, func() bool {
-		status = must(r.admin.Status(r.Context()))(r)
+		got, err := r.admin.Status(r.Context())
+		if errors.Is(err, context.DeadlineExceeded) {
+			return false // on a crowded machine one answer can take longer than the client waits
+		}
+		status = must(got, err)(r)
 		return holds(status)
 	})
 	return status

@@ -23,15 +23,16 @@ func TestADamagedManifestDoesNotRollTheLastCopyBack(t *testing.T) {
 	r.must(r.compare(0))
 	r.pay(900)
 	r.must(r.compare(0))
+	// The harm is for this flush's record. The log would make up for that of a later one, which a slow trim can see.
+	manifest := slices.Max(r.glob(last.Dir, "shards", "0", "db-*", "MANIFEST-*"))
+	info, err := os.Stat(manifest)
+	r.must(err)
 	r.trimLogs(last)
 
 	r.KillAll()
 	for _, node := range others {
 		r.must(os.RemoveAll(node.Dir))
 	}
-	manifest := slices.Max(r.glob(last.Dir, "shards", "0", "db-*", "MANIFEST-*"))
-	info, err := os.Stat(manifest)
-	r.must(err)
 	r.must(flipBit(manifest, info.Size()-5))
 	tables := r.glob(last.Dir, "shards", "0", "db-*", "*.sst")
 	r.must(r.StartAll())

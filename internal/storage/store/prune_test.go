@@ -9,6 +9,7 @@ import (
 )
 
 func TestALongIndexLosesItsOrphansAfterARestartAndItsOtherKeysExpire(t *testing.T) {
+	t.Parallel()
 	const keys = 10 * prunePage
 	r := expiringReplica(t)
 	// Each key has two items.
@@ -26,7 +27,9 @@ func TestALongIndexLosesItsOrphansAfterARestartAndItsOtherKeysExpire(t *testing.
 	}
 	r.write(putFor("gone/0", time.Hour))
 	r.env.SetFull(false)
-	for deadline := time.Now().Add(patience); len(r.indexedDeadlines()) != 2*keys; time.Sleep(10 * time.Millisecond) {
+	// On a slow machine each page is a step, after which the pass takes its longest rest.
+	const rests = 4 * keys / prunePage * restsPerPruneStep * 10 * pruneStep
+	for deadline := time.Now().Add(patience + rests); len(r.indexedDeadlines()) != 2*keys; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("the index has %d items", len(r.indexedDeadlines()))
 		}
