@@ -39,7 +39,7 @@ type sweep struct {
 }
 
 func TestAnyHarmToANodesFilesGivesNoOlderAnswer(t *testing.T) {
-	testcluster.Long(t)
+	testcluster.Large(t)
 	// A restart mostly waits for time-outs, so the clusters run at once however few the cores.
 	var clusters sync.WaitGroup
 	for _, ways := range []string{"removed|as", "flipped", "cut|unreadable"} {

@@ -173,7 +173,7 @@ func TestAnUnreadableBlockOfTheLogCostsAtMostOneReplica(t *testing.T) {
 	})
 	// The sweep has the case of a spill that cannot be read.
 	t.Run("a stand-in's spilling", func(t *testing.T) {
-		testcluster.Long(t)
+		testcluster.Large(t)
 		r := newRig(t, testcluster.Options{Settings: launch.Settings{Nodes: 4}})
 		chain := r.chain(0)
 		standIn := r.outside(chain)

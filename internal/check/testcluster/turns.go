@@ -24,18 +24,7 @@ import (
 func Parallel(t *testing.T) {
 	t.Helper()
 	t.Parallel()
-	dir := filepath.Join(os.TempDir(), fmt.Sprint("catena-turns-", os.Getuid()))
-	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-		turn, err := takeTurn(dir, 2+runtime.NumCPU()*5/8)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if turn != nil {
-			t.Logf("waited %.1f s for its turn", time.Since(began).Seconds())
-			t.Cleanup(func() { _ = turn.Close() })
-			return
-		}
-	}
+	awaitTurn(t, "cores", turns())
 }
 
 // Long is Parallel for a test that takes more than about 10 s, which -short skips.
@@ -43,6 +32,34 @@ func Long(t *testing.T) {
 	t.Helper()
 	testsize.Long(t)
 	Parallel(t)
+}
+
+// Large is Long for a test whose files take more than about 2 GB. Only three of those run at once.
+func Large(t *testing.T) {
+	t.Helper()
+	testsize.Long(t)
+	t.Parallel()
+	awaitTurn(t, "disk", 3)
+	awaitTurn(t, "cores", turns())
+}
+
+// A test's processes wait for much of the time, and take about a core.
+func turns() int { return 3 + runtime.NumCPU()*5/8 }
+
+func awaitTurn(t *testing.T, kind string, count int) {
+	t.Helper()
+	dir := filepath.Join(os.TempDir(), fmt.Sprint("catena-turns-", os.Getuid()), kind)
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		turn, err := takeTurn(dir, count)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if turn != nil {
+			t.Logf("waited %.1f s for its turn at the %s", time.Since(began).Seconds(), kind)
+			t.Cleanup(func() { _ = turn.Close() })
+			return
+		}
+	}
 }
 
 // takeTurn returns one of count files in dir with its lock, or nil if all are locked. A killed test's lock ends with it.

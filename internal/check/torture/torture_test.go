@@ -2,6 +2,7 @@ package torture
 
 import (
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +16,11 @@ func TestScenarios(t *testing.T) {
 	t.Cleanup(testcluster.RemoveBuilds)
 	run := func(label, scenario string, kestrel bool) {
 		t.Run(label, func(t *testing.T) {
-			testcluster.Long(t)
+			if slices.Contains([]string{"disks", "join", "stalled-copy"}, scenario) {
+				testcluster.Large(t)
+			} else {
+				testcluster.Long(t)
+			}
 			o := Options{Short: true, Kestrel: kestrel, Seed: 1, Duration: time.Hour, Out: t.TempDir(), Binary: binary}
 			if err := Run(t.Context(), scenario, o, t.Output()); err != nil {
 				t.Error(err)

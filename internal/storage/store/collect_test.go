@@ -100,6 +100,7 @@ func (s saves) change(r *replica, rng *rand.Rand) {
 
 // The collector also runs by itself meanwhile, so its censuses meet the flushes.
 func TestCollectionKeepsJustTheLiveSavesThroughDeletesAndRestarts(t *testing.T) {
+	t.Parallel()
 	for seed := range testsize.Of(uint64(3)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -226,6 +226,7 @@ func (r *replica) matchesAfterHarm(h *history, harmed string) bool {
 // TestFlippedBitsAndLostFiles harms each file in turn. The shard must be found
 // damaged, for good, or else hold exactly the state of some position.
 func TestFlippedBitsAndLostFiles(t *testing.T) {
+	t.Parallel()
 	h, whole, random := newHistory(t), vfs.NewCrashableMem(), rand.New(rand.NewPCG(2, 2))
 	withReplica(t, whole, "s", func(r *replica) {
 		for _, part := range []int{len(h.log) / 2, len(h.log)} {
@@ -297,6 +298,7 @@ func readCorruptValue(t *testing.T, size int) {
 
 // The files are harmed while the shard is open. A snapshot must be refused or right, and the node must go on.
 func TestSnapshotSpreadsNoDamage(t *testing.T) {
+	t.Parallel()
 	h, random, refused := newHistory(t), rand.New(rand.NewPCG(3, 3)), 0
 	for try := range 60 {
 		fs := vfs.NewMem()

@@ -45,6 +45,7 @@ func guardedRead(guards ...wire.Op) *wire.Request {
 }
 
 func TestARememberedGuardHoldsOnlyWhileItsRangeIsUnchanged(t *testing.T) {
+	t.Parallel()
 	const keys = 3000
 	random := rand.New(rand.NewPCG(1, 0))
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "shard")

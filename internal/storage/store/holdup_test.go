@@ -35,6 +35,7 @@ func readThatLosesItsDigests(t *testing.T) (o wire.Outcome, longestHoldUp int) {
 }
 
 func TestAReadThatLosesItsDigestsDoesNotStopItsShard(t *testing.T) {
+	t.Parallel()
 	const slicesInGuard = longKeys*rowWork/sliceWork + 1
 	if o, slices := readThatLosesItsDigests(t); slices > maxHoldUp/sliceWork+2*slicesInGuard || o.Status != wire.Applied && o.Status != wire.Retryable {
 		t.Fatalf("the shard waited for %d slices, and the read got %+v", slices, o)

@@ -52,6 +52,7 @@ func wantInvalid(t *testing.T, o wire.Outcome, message string) {
 }
 
 func TestLargestValuesInLeastMemory(t *testing.T) {
+	t.Parallel()
 	r := openReplica(t, newEnv(t, vfs.NewMem(), MinMemory), "s")
 	value := bytes.Repeat([]byte("0123456"), wire.MaxValue/7+1)[:wire.MaxValue]
 	var gets, moves, checks []wire.Op

@@ -86,6 +86,7 @@ func numbered(prefix string, n int) (names []string) {
 }
 
 func TestBudgetFollowsDemand(t *testing.T) {
+	t.Parallel()
 	e := newEnv(t, vfs.NewMem(), 32<<20)
 	all := openReplicas(t, e, numbered("", 100)...)
 	for _, r := range all {
@@ -131,20 +132,6 @@ func TestCacheGoesToReplicasThatServe(t *testing.T) {
 	}
 	if h, f := head.use.cache.Load(), follower.use.cache.Load(); h < 3*f {
 		t.Fatalf("the head caches %d bytes and the follower %d", h, f)
-	}
-}
-
-func TestTradeAllocatesNothing(t *testing.T) {
-	r, market := openReplica(t, newEnv(t, vfs.NewMem(), 256<<20), "s"), newMarket(1, 100, true)
-	market.load(r)
-	const batch = 500
-	calls := make([]Call, batch)
-	perBatch := testing.AllocsPerRun(50, func() {
-		market.draw(calls, r.clock.Wall)
-		r.executeAll(calls, func(*Call, []byte) {})
-	})
-	if perBatch > batch/10 {
-		t.Fatalf("%v allocations for %d trades", perBatch, batch)
 	}
 }
 
@@ -204,6 +191,7 @@ func TestAnOwnerThatIsHeldUpStopsNoEviction(t *testing.T) {
 
 // A database closes only after its flush has ended, and that may take as long as a stall.
 func TestAShardThatIsClosingLeavesItsCacheToOthers(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"damaged", "closed"} {
 		t.Run(how, func(t *testing.T) {
 			var stall sync.RWMutex

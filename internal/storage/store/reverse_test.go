@@ -10,6 +10,7 @@ import (
 )
 
 func TestAStackPaysOnlyForItsLastPop(t *testing.T) {
+	t.Parallel()
 	const top = 4999
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "s")
 	r.writeEach(0, top+1, pushOp)

@@ -11,6 +11,7 @@ import (
 
 // Together the scans have more guards than are remembered, and each takes three attempts on a quiet shard.
 func TestEqualScansDoNotUndoEachOtherForEver(t *testing.T) {
+	t.Parallel()
 	const scans, page = 6, 150
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 256<<20), "shard")
 	r.fillNumbered((page + 1) * wire.MaxOps)

@@ -158,6 +158,7 @@ func deletedRanges(t testing.TB, fs vfs.FS, dir string) (count int64) {
 }
 
 func TestAScanDoesNotPayForWhatCameBefore(t *testing.T) {
+	t.Parallel()
 	for _, c := range scanCases {
 		t.Run(c.name, func(t *testing.T) {
 			r := openReplica(t, newEnv(t, vfs.NewMem(), 256<<20), "s")
@@ -176,6 +177,7 @@ func TestAScanDoesNotPayForWhatCameBefore(t *testing.T) {
 }
 
 func TestAConsumerPaysOnlyForItsLastPop(t *testing.T) {
+	t.Parallel()
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "s")
 	r.write(put("q/", []byte("a live key before the jobs")))
 	r.writeEach(0, 5000, pushOp)

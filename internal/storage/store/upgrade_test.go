@@ -76,6 +76,7 @@ func TestLargeValuesOfFormatOneMoveToPacksThroughAnyCrash(t *testing.T) {
 
 // Writes go on during an upgrade of several steps, and a snapshot carries it over unfinished.
 func TestAnUpgradeUndoesNoWrite(t *testing.T) {
+	t.Parallel()
 	const players = 3 * upgradeStep / saveSize
 	fs := vfs.NewMem()
 	replicas := openReplicas(t, newEnv(t, fs, 64<<20), "s", "copy")
