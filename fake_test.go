@@ -37,6 +37,8 @@ type fakeNode struct {
 	respond  atomic.Pointer[func(b []byte, r *wire.Request) []byte]
 	// silent makes requests for the map hang.
 	silent atomic.Bool
+	// deaf leaves unanswered those that come on a connection for calls.
+	deaf atomic.Bool
 	// gate, while it is locked, holds up every request.
 	gate sync.RWMutex
 }
@@ -136,6 +138,13 @@ func (n *fakeNode) serveCalls(w http.ResponseWriter, r *http.Request) {
 		}
 		out = transport.BeginFrame(out[:0], shard)
 		empty := len(out)
+		if shard == wire.MapShard && !n.silent.Load() && !n.deaf.Load() {
+			// An empty answer has the client fetch the map by HTTP.
+			out = wire.AppendAnswer(out, wire.MapTag, nil)
+		}
+		if shard == wire.MapShard || shard == wire.SlackShard {
+			body = nil
+		}
 		for d := wire.NewDecoder(body); d.More(); {
 			tag, _, encoded := wire.DecodeCall(&d)
 			if err := request.Decode(encoded); err != nil {

@@ -136,6 +136,7 @@ func TestACallBehindAPatientOneStillEnds(t *testing.T) {
 func TestASilentConnectionIsReplaced(t *testing.T) {
 	t.Parallel()
 	f := newFakeCluster(t, 1, 1)
+	f.nodes[0].deaf.Store(true)
 	p := beginCommit(t, f.client(nil), put("p"))
 	a, b := f.nodes[0].next(), f.nodes[0].next()
 	if a.conn == b.conn {

@@ -3,6 +3,8 @@
 #
 #   scripts/upgrade.sh COMMIT|PROGRAM [PART...]
 #
+# The older program must know level 2, as release 0.7.0 (commit 3db67af6) does.
+#
 # The parts, all by default:
 #   plain   under Kestrel's shape of load, node by node: forward, half way back, forward, `catena upgrade`
 #   tls     the same with TLS, rack by rack

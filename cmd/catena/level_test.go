@@ -75,7 +75,7 @@ func (s shell) killAndAwaitDown(c *testcluster.Cluster, node *testcluster.Proces
 
 func TestOnlyAnUpgradeRaisesTheLevelAndTheFoldersFormats(t *testing.T) {
 	testcluster.Parallel(t)
-	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 4, Shards: 4}, MemberFlags: []string{"--first-level", "0"}})
+	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 4, Shards: 4}, MemberFlags: []string{"--first-level", "2"}})
 	s := newShell(t, c.Address())
 	s.ok("add", "realm", "gold", "5", "--id", "first")
 	// Members that would found a cluster at the highest level must not give that to the one that they rebuild.
@@ -83,21 +83,21 @@ func TestOnlyAnUpgradeRaisesTheLevelAndTheFoldersFormats(t *testing.T) {
 		m.Args = m.Args[:len(m.Args)-2]
 	}
 	s.rebuildService(c)
-	s.shows(fmt.Sprintf("Level: 0; the upgrade to level %d waits for `catena upgrade`", release.Highest))
+	s.shows(fmt.Sprintf("Level: 2; the upgrade to level %d waits for `catena upgrade`", release.Highest))
 
 	member, away := c.Members()[0], c.Nodes()[3]
 	member.Kill()
 	s.awaitCurrent(c, "there is a leader", func(*admin.Status) bool { return true })
 	s.fails(refused, "an answer from member "+member.Name, "upgrade", "--for", "3s")
 	s.must(member.Start())
-	s.haveFormatsOf(0, c.All()...)
+	s.haveFormatsOf(release.Lowest, c.All()...)
 
 	s.killAndAwaitDown(c, away)
 	if _, note := s.fails(0, "are down", "upgrade", "--for", patience.String()); !strings.Contains(note, away.Name) {
 		t.Errorf("the command says %q", note)
 	}
 	s.prints(atHighestLevel, "upgrade")
-	s.haveFormatsOf(0, away)
+	s.haveFormatsOf(release.Lowest, away)
 	s.must(away.Start())
 	s.must(c.WaitWhole(s.ctx))
 	s.haveFormatsOf(release.Highest, c.All()...)

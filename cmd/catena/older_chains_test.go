@@ -20,7 +20,7 @@ func TestTwoProgramsShareChainsAndSnapshots(t *testing.T) {
 	c, s := olderCluster(t, allOlder)
 	partitions, newer := testcluster.PartitionsByShard("realm", c.Settings().Shards), testcluster.Binary(t)
 	rounds, ledOther := 0, map[string]bool{}
-	round := func(format string) {
+	round := func() {
 		t.Helper()
 		s.must(c.WaitWhole(s.ctx))
 		rounds++
@@ -38,13 +38,6 @@ func TestTwoProgramsShareChainsAndSnapshots(t *testing.T) {
 		s.okWithOlder("verify")
 		s.okWithOlder("thaw")
 		s.ok("verify")
-		for _, node := range c.Nodes() {
-			for _, path := range s.glob(node.Dir, "shards/*/db-*/format-*") {
-				if filepath.Base(path) > format {
-					t.Fatalf("round %d has made %s", rounds, path)
-				}
-			}
-		}
 	}
 	copyTo := func(node *testcluster.Process) {
 		s.must(node.Stop(time.Minute))
@@ -66,10 +59,6 @@ func TestTwoProgramsShareChainsAndSnapshots(t *testing.T) {
 			s.must(c.WaitWhole(s.ctx))
 		}
 	}
-	olderFormat := "format-3"
-	if !strings.Contains(s.okWithOlder("version"), "levels up to") {
-		olderFormat = "format-2"
-	}
 	odd, others := c.Nodes()[0], c.Nodes()[1:]
 	for _, change := range []func(){
 		func() {},
@@ -83,7 +72,7 @@ func TestTwoProgramsShareChainsAndSnapshots(t *testing.T) {
 		func() { s.renew(c, c.All()...) },
 	} {
 		change()
-		round(olderFormat)
+		round()
 	}
 	if !ledOther[*older] || !ledOther[newer] {
 		t.Errorf("only these programs have led the other: %v", ledOther)
@@ -91,12 +80,9 @@ func TestTwoProgramsShareChainsAndSnapshots(t *testing.T) {
 	backup, later, backedUp := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "later"), rounds
 	s.ok("backup", backup)
 	s.prints(atHighestLevel, "upgrade")
-	round("format-3")
+	round()
 	copyTo(odd)
-	round("format-3")
-	if len(s.glob(odd.Dir, "shards/*/db-*/format-3")) == 0 {
-		t.Error("the upgrade has raised no database's format")
-	}
+	round()
 
 	s.ok("backup", later)
 	_, mixed := olderCluster(t, func(name string) bool { return name == "node1" || name == "node2" })

@@ -19,7 +19,7 @@ import (
 )
 
 // scripts/upgrade.sh runs these tests.
-var older = flag.String("older", "", "a catena program that does not know this build's highest level")
+var older = flag.String("older", "", "a catena program of release 0.7.0 or later that does not know this build's highest level")
 
 // olderCluster starts a cluster in which the chosen processes run the older program.
 func olderCluster(t *testing.T, chosen func(name string) bool) (*testcluster.Cluster, shell) {

@@ -113,7 +113,7 @@ func (s shell) gateway(node *testcluster.Process, protocol connect.ClientOption)
 // hangsUp sends bytes in the client protocol, and waits for the node to end the connection.
 func (s shell) hangsUp(node *testcluster.Process, data []byte) {
 	s.Helper()
-	conn, err := s.network().Dial(s.ctx, node.Address, wire.ClientPath, nil)
+	conn, err := s.network().Dial(s.ctx, node.Address, wire.ClientPath, wire.WithLevel(http.Header{}))
 	s.must(err)
 	defer conn.Close()
 	s.must(conn.SetDeadline(time.Now().Add(patience)))
@@ -127,7 +127,7 @@ func (s shell) hangsUp(node *testcluster.Process, data []byte) {
 func testBadFrames(s shell, c *testcluster.Cluster) {
 	s.hangsUp(c.Nodes()[0], []byte{1, 0, 0, 2, 0, 0, 0, 0}) // one byte over the limit
 	s.hangsUp(c.Nodes()[0], []byte{1, 0, 0, 0, 0, 0, 0, 0, 0xff})
-	code, text := s.request("GET", c.Nodes()[0], wire.ClientPath, http.Header{"Connection": {"Upgrade"}, "Upgrade": {"catena/7"}})
+	code, text := s.request("GET", c.Nodes()[0], wire.ClientPath, wire.WithLevel(http.Header{"Connection": {"Upgrade"}, "Upgrade": {"catena/7"}}))
 	if code != http.StatusUpgradeRequired || !strings.Contains(text, `"catena/7" is unknown`) {
 		s.Errorf("a later wire format got %d: %s", code, text)
 	}

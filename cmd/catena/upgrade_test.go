@@ -120,7 +120,7 @@ func openKilledCluster(t *testing.T, release string) {
 		fmt.Fprintf(&want, `{"partition":%q,"key":"gold","counter":"%d"}`+"\n", name, gold)
 	}
 	// The second start is on what the first has made of the folders.
-	for range 2 {
+	for _, level := range []string{"Level: 2;", "Level: 3"} {
 		up := s.start(s.command("up", "--dir", dir, "--memory", "1GiB"))
 		up.await("ready")
 		checkOldIDs(s)
@@ -135,6 +135,7 @@ func openKilledCluster(t *testing.T, release string) {
 		}
 		s.ok("wait", "--timeout", patience.String())
 		s.ok("verify")
+		s.shows(level)
 		s.prints(atHighestLevel, "upgrade", "--for", patience.String())
 		up.signal(syscall.SIGTERM)
 		up.exits(0)

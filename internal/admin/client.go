@@ -133,7 +133,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 			return false, err
 		}
 		if status.Current || newest == nil || !newest.Current && status.Version > newest.Version {
-			newest = c.withLevels(ctx, id, address, status)
+			newest = status
 		}
 		// While the service waits to be rebuilt, only a node that has kept its map knows the shards.
 		return status.Current && (status.Rebuild == nil || len(status.Shards) > 0 || c.direct), nil

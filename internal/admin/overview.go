@@ -46,10 +46,6 @@ type Activity struct {
 	Replicas []ReplicaActivity  `json:"replicas"`
 	// Space says what takes the space on its disk, the largest first.
 	Space []Holding `json:"space,omitempty"`
-	// OldClients counts, by host, the connections of Go clients that cannot follow a partition to another shard.
-	OldClients map[string]int `json:"old_clients,omitempty"`
-	// HadOldClient says that it has had such a connection in about the last hour.
-	HadOldClient bool `json:"had_old_client,omitzero"`
 	// Memory is its budget in bytes. Release 0.6.0 does not tell.
 	Memory uint64 `json:"memory_budget,omitzero"`
 	// Hot is moved to the overview's, since not every caller may see all names.

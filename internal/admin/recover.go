@@ -18,12 +18,6 @@ func (c *Client) RecoverWithout(ctx context.Context, names []string) error {
 
 // Discard has a node erase the copies that it keeps under an alarm: all of them, or that of one shard.
 func (c *Client) Discard(ctx context.Context, node cluster.NodeName, shard *cluster.ShardID) error {
-	// Without a status the call fails too, and says why.
-	if status, err := c.Status(ctx); err == nil {
-		if err := status.checkDiscard(node, shard); err != nil {
-			return Refuse(err)
-		}
-	}
 	return c.Call(ctx, DiscardPath, Request{Node: node, Shard: shard})
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 )
 
 func TestTheOfferedCommandNamesWhatTheShardsWaitFor(t *testing.T) {
@@ -59,17 +58,5 @@ func TestAFolderThatIsTooOldToCompareIsNotSaidToHaveMissingWrites(t *testing.T) 
 	f.keptCopies(&Status{Shards: []Shard{{ID: 3, KeptBy: a, TooOld: a}}})
 	if len(f) != 1 || strings.Contains(f[0], "missing") || !strings.Contains(f[0], "too old to compare with shard 3") {
 		t.Errorf("the findings are %q", f)
-	}
-}
-
-func TestADiscardThatCannotEndIsNotSentToAnOlderLeader(t *testing.T) {
-	for knows, sent := range map[release.Level]bool{release.Level1: false, release.Level2: true} {
-		b := &backend{status: Status{
-			Current: true, Level: release.Level1, Nodes: []Node{{Name: "keeper", Knows: release.Level2}, {Name: "full", Knows: knows}},
-			Shards: []Shard{{Members: []Member{{Node: "full", State: cluster.Full}}, KeptBy: []cluster.NodeName{"keeper"}}},
-		}}
-		if err := clientOf(t, b).Discard(t.Context(), "keeper", nil); (err == nil) != sent || (b.calls.Load() > 0) != sent {
-			t.Errorf("with a full copy at level %d: %v, after %d calls", knows, err, b.calls.Load())
-		}
 	}
 }

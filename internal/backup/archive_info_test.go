@@ -34,11 +34,13 @@ func TestAnArchiveOutlivesItsFirstFile(t *testing.T) {
 func TestARoundEndsBeforeAHigherLevel(t *testing.T) {
 	a, e := scriptedArchive(t), &entry{Number: 1, Run: 1}
 	for i, through := range []int64{5, 20, 30} {
-		e.Through, e.Level = through, release.Level(i/2)
+		e.Through, e.Level = through, release.Lowest+release.Level(i/2)
 		succeed(t, a.add(t.Context(), e))
 		e = e.next()
 	}
-	r := &replay{restore: &restore{Cluster: emptyCluster(t, format)}, archive: a, stride: entriesInRound}
+	c, err := clusterAt(t, release.Lowest)
+	succeed(t, err)
+	r := &replay{restore: &restore{Cluster: c}, archive: a, stride: entriesInRound}
 	if to, _, err := r.window(t.Context(), new(proof), store.ReplayPoint{From: 11, Entry: 2}, changes.Now, 3); to != 20 {
 		t.Errorf("the round ends at %d: %v", to, err)
 	}

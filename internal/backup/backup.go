@@ -18,7 +18,6 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/progress"
-	"example.com/catena/internal/base/release"
 )
 
 const (
@@ -39,9 +38,7 @@ type backup struct {
 
 // Backup copies the cluster into a target that is new or empty, or carries on with an unfinished backup there.
 func (c *Cluster) Backup(ctx context.Context, o Options) (*Manifest, error) {
-	if o.Patience = c.patience; c.newest().Level < release.Level1 {
-		return c.backUpLevel0(ctx, o)
-	}
+	o.Patience = c.patience
 	claim, err := claimTarget(ctx, o, c.ID)
 	if err != nil {
 		return nil, err

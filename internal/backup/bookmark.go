@@ -13,7 +13,6 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -24,7 +23,7 @@ import (
 type bookmark struct {
 	// next is the first entry that has a record which the shard lacks.
 	next uint64
-	// seal is that of the first entry that reaches the point's To. Below level 2 it is zero,
+	// seal is that of the first entry that reaches the point's To. A standby of release 0.6.0 has zero,
 	// but amid a round that was not staged, where nothing else shows in which order the records were counted.
 	seal uint32
 }
@@ -36,14 +35,6 @@ func bookmarkOf(p store.ReplayPoint) bookmark {
 func (b bookmark) stored() uint64 { return uint64(b.seal)<<32 | b.next }
 
 func (e *entry) seal() uint32 { return max(uint32(e.hash), 1) }
-
-// sealOf is zero while the cluster can go back to a release whose command would take a seal for part of the number.
-func (r *replay) sealOf(e *entry) uint32 {
-	if r.newest().Level < release.Level2 {
-		return 0
-	}
-	return e.seal()
-}
 
 func errRewritten(before int64) error {
 	return final{fmt.Errorf("the archive has lost the entry from which the cluster has the changes up to %s, and has another in its place; only a new cluster can be brought past that time", lastInstant(before))}

@@ -14,6 +14,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
@@ -54,6 +55,9 @@ func Connect(ctx context.Context, network *transport.Network, operator *admin.Cl
 	}
 	if len(status.Shards) == 0 {
 		return nil, errors.New("the cluster has no shards yet")
+	}
+	if err := status.Level.Allows("this command", release.Lowest); err != nil && status.Shards[0].Epoch > 0 {
+		return nil, err
 	}
 	return &Cluster{ID: status.Cluster, Settings: status.Settings, Shards: len(status.Shards), network: network, operator: operator, patience: patience, status: status}, nil
 }

@@ -69,11 +69,6 @@ func (c *Cluster) Loaded(ctx context.Context) (int64, error) {
 	return records.Load(), err
 }
 
-// BackUpLevel0 takes a backup as at that level, whatever the cluster's.
-func (c *Cluster) BackUpLevel0(ctx context.Context, o Options) (*Manifest, error) {
-	return c.backUpLevel0(ctx, o)
-}
-
 // Request sends a scan's request as it is, and returns the head's refusal.
 func (p *Part) Request(request string) error {
 	if err := p.stream.send(kindScan, []byte(request)); err != nil {

@@ -20,9 +20,6 @@ import (
 // Feed changes every shard's change feed, unless to is nil, and returns what each has then.
 // Zero settings turn it off, unless it keeps changes for an archive. Otherwise a Keep or a Size of zero stays as it is.
 func (c *Cluster) Feed(ctx context.Context, to *changes.Settings) ([]changes.Reach, error) {
-	if err := c.newest().Level.Allows("the change feed", release.Level1); err != nil {
-		return nil, err
-	}
 	if to == nil {
 		return c.readFeed(ctx)
 	}

@@ -15,7 +15,6 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/owned"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/storage/store/feed"
 )
 
@@ -100,9 +99,6 @@ func (c *Cluster) follow(ctx context.Context, o Options, r Retention) (through s
 }
 
 func (f *follower) open(ctx context.Context, o Options) (err error) {
-	if err := f.newest().Level.Allows("an archive", release.Level1); err != nil {
-		return err
-	}
 	if f.Archive, err = OpenArchive(ctx, o); err != nil {
 		return err
 	}

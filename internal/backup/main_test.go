@@ -118,12 +118,6 @@ func (s *site) backup() (dir string) {
 	return dir
 }
 
-// backUpLevel0 takes a backup as release 0.5.0 does, with only the heads' cut.
-func (s *site) backUpLevel0(dir string, notes io.Writer) error {
-	_, err := s.heads().BackUpLevel0(s.t.Context(), backup.Options{Target: target.Folder(dir), Parallel: 8, Progress: notes})
-	return err
-}
-
 func readManifest(t *testing.T, dir string) *backup.Manifest {
 	return must(backup.ReadManifest(t.Context(), target.Folder(dir)))
 }

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
@@ -110,14 +109,13 @@ func (w watcher) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func TestHeadDiesDuringBackup(t *testing.T) { atEachLevel(t, testHeadDiesDuringBackup) }
-
-func testHeadDiesDuringBackup(t *testing.T, level release.Level) {
+func TestHeadDiesDuringBackup(t *testing.T) {
+	testcluster.Parallel(t)
 	old := start(t, launch.Settings{Nodes: 5, Shards: 8})
 	stop := market(t, old)
 	head := must(old.Chain(t.Context(), 7))[0]
 	dir := filepath.Join(t.TempDir(), "backup")
-	if notes, code := old.during(level, dir, head.Kill); code != 0 || strings.Contains(notes, "starting again from a new cut") != (level == release.Level0) {
+	if notes, code := old.during(dir, head.Kill); code != 0 || strings.Contains(notes, "starting again from a new cut") {
 		t.Fatalf("exit code %d: %s", code, notes)
 	}
 	stop()

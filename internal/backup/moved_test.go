@@ -2,12 +2,9 @@ package backup_test
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -134,40 +131,28 @@ func TestEverythingFindsARangeWithoutTheMapAndTheMapLearnsOfIt(t *testing.T) {
 	}
 }
 
-// levelless is the network of a client that names no level, as that of release 0.5.0.
-type levelless struct{ *transport.Network }
-
-func (n levelless) Dial(ctx context.Context, address, path string, header http.Header) (net.Conn, error) {
-	header.Del(wire.LevelHeader)
-	return n.Network.Dial(ctx, address, path, header)
+func TestAClientOrCommandThatNamesNoLevelIsRefused(t *testing.T) {
+	testcluster.Parallel(t)
+	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	network, address := new(transport.Network), s.Nodes()[0].Address
+	_, client := network.Dial(t.Context(), address, wire.ClientPath, http.Header{})
+	restore, _ := s.post(address, "/admin/v1/restore?shard=0", nil)
+	for _, answer := range []string{fmt.Sprint(client), restore} {
+		if !strings.Contains(answer, "from before release 0.6.0") {
+			t.Errorf("the answer is %q", answer)
+		}
+	}
 }
 
-func TestWhatCannotFindARangeSaysSoAndNothingWrong(t *testing.T) {
+func TestNoCutIsTakenWhileARangeHasNoOwnerOrTwo(t *testing.T) {
 	testcluster.Parallel(t)
 	s := startAssignable(t)
-	old := must(catena.NewClient(s.Address(), &catena.Options{Timeout: patience, Network: levelless{new(transport.Network)}}))
-	defer old.Close()
 	operator := s.Admin()
 	defer operator.Close()
-	oldConnections := func() (count int) {
-		for _, a := range must(operator.Overview(t.Context())).Activity {
-			count += a.OldClients["127.0.0.1"]
-		}
-		return count
-	}
 	order := catena.NewTxn(wanderer).WithID(catena.NamedID("order")).Add("gold", 1)
-	must(old.Commit(t.Context(), order))
-	eventually(t, "a node names the old client", func() bool { return oldConnections() > 0 })
-
+	s.commit(order)
 	s.assign(0, 1, 0)
-	_, retry := old.Commit(t.Context(), order)
-	_, read := old.Get(t.Context(), wanderer, "gold")
-	_, resolve := old.Resolve(t.Context(), wanderer, catena.NamedID("order"))
-	if !errors.Is(retry, catena.ErrRetryable) || !errors.Is(read, catena.ErrRetryable) || !errors.Is(resolve, catena.ErrUnknown) ||
-		!strings.Contains(retry.Error(), "upgrade the client") {
-		t.Errorf("the old client got %v, %v and %v", retry, read, resolve)
-	}
-	must(old.Commit(t.Context(), catena.NewTxn(resident).Add("gold", 1)))
+	s.commit(catena.NewTxn(resident).Add("gold", 1))
 
 	refused := func(because string) {
 		t.Helper()
@@ -182,24 +167,9 @@ func TestWhatCannotFindARangeSaysSoAndNothingWrong(t *testing.T) {
 	}
 	refused("no shard owns")
 	s.assign(0, 0, 0)
-	// Unlike that of 0.5.0, this client goes by the map's hint, which names shard 1 until the head's report is through.
-	var again catena.Result
-	eventually(t, "the client asks shard 0", func() bool {
-		var err error
-		if again, err = old.Commit(t.Context(), order); !strings.Contains(fmt.Sprint(err), "upgrade the client") {
-			check(t, err)
-		}
-		return err == nil
-	})
-	if !again.Replay || s.gold(wanderer) != 1 {
+	if again := must(s.client.Commit(t.Context(), order)); !again.Replay || s.gold(wanderer) != 1 {
 		t.Error("the order was paid twice")
 	}
 	s.assign(1, 1, 0)
 	refused("both own")
-	old.Close()
-	eventually(t, "no node names it", func() bool { return oldConnections() == 0 })
-	eventually(t, "a command that names no level is refused", func() bool {
-		answer, _ := s.post(s.Nodes()[0].Address, "/admin/v1/restore?shard=0", nil)
-		return strings.Contains(answer, "upgrade the command")
-	})
 }

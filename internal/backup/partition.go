@@ -81,11 +81,6 @@ type rewinder struct {
 // RestorePartition takes a partition from an archive, or from a backup if that is nil. It returns the time that it has,
 // also with an error that came after the partition was restored.
 func (c *Cluster) RestorePartition(ctx context.Context, o Options, a *Archive, goal Rewind) (at string, err error) {
-	if err := c.checkLockLevel(); err != nil {
-		return "", err
-	} else if goal.As == "" && (a == nil || a.archiveInfo.Cluster != c.ID) {
-		return "", errNotOwnArchive
-	}
 	r := &replacement{door: c.doorOf(cmp.Or(goal.As, goal.Partition)), rewinder: newRewinder(o, a, goal)}
 	defer r.http.CloseIdleConnections()
 	defer func() { err = errors.Join(err, r.close()) }()

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -22,10 +21,6 @@ type door struct {
 
 func (c *Cluster) doorOf(partition string) door {
 	return door{c, c.network.HTTPClient(), []byte(partition)}
-}
-
-func (c *Cluster) checkLockLevel() error {
-	return c.newest().Level.Allows("restoring or reopening a partition", release.Level2)
 }
 
 func (d *door) shard() cluster.ShardID { return d.owners().Locate(cluster.HashOfBytes(d.name)) }
@@ -103,9 +98,6 @@ func (d *door) giveUp(ctx context.Context, check func(store.Lock) error) (ended 
 // Reopen ends a partition's restore without finishing it, and returns the lock that it had, or nil if it is open.
 // One that has lost keys to the restore is opened only if mayEmpty is set.
 func (c *Cluster) Reopen(ctx context.Context, partition string, mayEmpty bool) (*store.Lock, error) {
-	if err := c.checkLockLevel(); err != nil {
-		return nil, err
-	}
 	d := c.doorOf(partition)
 	defer d.http.CloseIdleConnections()
 	return d.giveUp(ctx, func(lock store.Lock) error {
@@ -118,9 +110,6 @@ func (c *Cluster) Reopen(ctx context.Context, partition string, mayEmpty bool) (
 
 // ClosedPartitions lists those that have a lock.
 func (c *Cluster) ClosedPartitions(ctx context.Context) ([]store.Closed, error) {
-	if err := c.checkLockLevel(); err != nil {
-		return nil, err
-	}
 	byShard := make([][]store.Closed, c.Shards)
 	err := c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
 		var answer restoreAnswer

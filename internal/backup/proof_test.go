@@ -12,7 +12,6 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
@@ -81,11 +80,11 @@ func TestAStandbyDoesNotSkipAnEntryThatWasWrittenAnew(t *testing.T) {
 	}
 }
 
-func TestARestoreAtLevel1AppliesNoCountToEntriesThatWereWrittenAnew(t *testing.T) {
+func TestARestoreAppliesNoCountToEntriesThatWereWrittenAnew(t *testing.T) {
 	testcluster.Long(t)
 	// Three waves have more sections than one job takes.
 	const shards = 32
-	old := startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: shards}, Prepare: atLevel(release.Level1)})
+	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: shards})
 	old.run("feed", "--keep", "1h")
 	dir := filepath.Join(t.TempDir(), "archive")
 	archiver := old.archiveTo(dir)
@@ -102,7 +101,7 @@ func TestARestoreAtLevel1AppliesNoCountToEntriesThatWereWrittenAnew(t *testing.T
 	restore := []string{"restore", dir, "--at", stamp(at)}
 	files := must(filepath.Glob(filepath.Join(dir, "changes", "*", "*")))
 	stopMidRound := func() *site {
-		s := startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}, Prepare: atLevel(release.Level1)})
+		s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 		last := files[len(files)-1]
 		check(t, os.Rename(last, last+"-away"))
 		s.refuses("is incomplete", restore...)

@@ -13,6 +13,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/progress"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -135,4 +136,9 @@ func (r *reading) eachRow(ctx context.Context, piece Piece, read *atomic.Int64, 
 
 func (r *reading) opener(piece Piece) opener {
 	return func(ctx context.Context) (io.ReadCloser, error) { return r.Target.Open(ctx, piece.Name) }
+}
+
+// checkLevel returns an error unless a cluster of this level can hold the backup.
+func (r *reading) checkLevel(level release.Level) error {
+	return level.Allows("what this backup holds", r.manifest.Level)
 }

@@ -9,7 +9,6 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store"
@@ -39,21 +38,10 @@ func (r *restore) forgottenDecisions(ctx context.Context) ([]*cross.Decision, er
 	if err == nil && r.laterDecisions != nil {
 		all, err = r.laterDecisions(ctx, all)
 	}
-	hasGuest := func(d *cross.Decision, upTo store.Stage) bool {
-		return slices.ContainsFunc(d.Guests, func(g cross.Guest) bool { return r.stageOf(g.Partition) <= upTo })
-	}
-	needed := slices.DeleteFunc(all, func(d *cross.Decision) bool {
-		return r.stageOf(d.Label.Home()) != store.Restored || !hasGuest(d, store.Restoring)
-	})
-	tooLow := r.newest().Level.Allows("filling a shard again from a backup that has commits under way", release.Level2)
-	switch {
-	case err != nil || tooLow == nil:
-		return needed, err
-	case slices.ContainsFunc(needed, func(d *cross.Decision) bool { return hasGuest(d, store.Empty) }), len(needed) > 0 && r.hasGoneBack():
-		return nil, tooLow
-	}
-	// A first restore has stopped while it opened the shards, so the homes still wait for these guests.
-	return nil, nil
+	return slices.DeleteFunc(all, func(d *cross.Decision) bool {
+		toBeFilled := func(g cross.Guest) bool { return r.stageOf(g.Partition) <= store.Restoring }
+		return r.stageOf(d.Label.Home()) != store.Restored || !slices.ContainsFunc(d.Guests, toBeFilled)
+	}), err
 }
 
 func (r *restore) decisionsInBackup(ctx context.Context) ([]*cross.Decision, error) {

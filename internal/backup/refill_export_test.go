@@ -46,13 +46,3 @@ func InterruptRefill(t *testing.T, c *Cluster, dir string) string {
 	succeed(t, r.loadBase(t.Context()))
 	return target.Path(r.Target, manifestFile)
 }
-
-// CheckRowsForLevel0 checks a backup as if its manifest asked for no level.
-func CheckRowsForLevel0(ctx context.Context, o Options) error {
-	r, err := beginReading(ctx, o)
-	if err != nil {
-		return err
-	}
-	r.manifest.Level = 0
-	return r.checkLevel(ctx, 0)
-}

@@ -12,7 +12,6 @@ import (
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/cross"
@@ -127,20 +126,6 @@ func TestARefillFillsARangeThatHadMovedAwayAndBack(t *testing.T) {
 	s.loseShard(1)
 	if s.run("restore", dir); strings.Count(s.run("export"), `"gold"`) != 10 {
 		t.Errorf("the cluster has %s", s.run("export"))
-	}
-}
-
-func TestAnIDWithGuestsNeedsLevel1(t *testing.T) {
-	testcluster.Parallel(t)
-	s := startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}, Prepare: atLevel(release.Level1)})
-	s.commit(catena.NewTxn("home").Add("gold", -1).In("guest").Add("gold", 1))
-	s.awaitSettled()
-	dir := s.backup()
-	if err := backup.CheckRowsForLevel0(t.Context(), backup.Options{Target: target.Folder(dir), Parallel: 1, Progress: t.Output()}); !errors.Is(err, release.ErrLevel) {
-		t.Errorf("under a manifest that does not say so, the check gave %v", err)
-	}
-	if level := readManifest(t, dir).Level; level != release.Level1 {
-		t.Errorf("the manifest has level %d", level)
 	}
 }
 

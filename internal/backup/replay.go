@@ -168,7 +168,7 @@ func (r *replay) round(ctx context.Context, before int64, last uint64) (done boo
 		return false, err
 	}
 	to, newest := records.before, entries[len(entries)-1]
-	after := bookmark{newest.Number + 1, r.sealOf(newest)}
+	after := bookmark{newest.Number + 1, newest.seal()}
 	sections, floors := map[cluster.ShardID][]section{}, map[cluster.ShardID][]floor{}
 	for _, e := range entries {
 		if slices.ContainsFunc(e.Sections, func(s section) bool { return s.Latest >= to }) {

@@ -6,35 +6,25 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/replication/reshard"
 )
 
-func TestAReshardWaitsForOldClientsAndBackupsFollowIt(t *testing.T) {
+func TestABackupFollowsAReshard(t *testing.T) {
 	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Shards: 2})
-	old := must(catena.NewClient(s.Address(), &catena.Options{Timeout: patience, Network: levelless{new(transport.Network)}}))
-	defer old.Close()
 	const realms = 30
 	for i := range realms {
-		must(old.Commit(t.Context(), catena.NewTxn(fmt.Sprint("realm-", i)).Add("gold", int64(i+1))))
+		must(s.client.Commit(t.Context(), catena.NewTxn(fmt.Sprint("realm-", i)).Add("gold", int64(i+1))))
 	}
 	operator := s.Admin()
 	defer operator.Close()
-	_, err := (&reshard.Command{Operator: operator, Patience: 3 * time.Second}).Run(t.Context(), reshard.Spread(5))
-	if status := must(s.Status(t.Context())); err == nil || len(status.Shards) != 2 || len(status.Owners().Moved) > 0 {
-		t.Fatalf("beside an old client, a reshard gives %v and leaves %d shards", err, len(status.Shards))
-	}
 	waiting := &reshard.Command{Operator: operator, Patience: patience}
 	ended := make(chan error, 1)
 	go func() { _, err := waiting.Run(t.Context(), reshard.Spread(5)); ended <- err }()
-	eventually(t, "the command names the client's host", func() bool { return strings.Contains(fmt.Sprint(waiting.Progress().WaitsFor), "those on 127.0.0.1") })
-	old.Close()
 
 	restored := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 3})
 	eventually(t, "a range has moved", func() bool { return waiting.Progress().Moved > 0 })

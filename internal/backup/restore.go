@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
@@ -53,7 +52,7 @@ func (c *Cluster) Restore(ctx context.Context, o Options) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := from.checkLevel(ctx, c.newest().Level); err != nil {
+	if err := from.checkLevel(c.newest().Level); err != nil {
 		return nil, err
 	}
 	r := c.newRestore(from)
@@ -96,7 +95,7 @@ func (r *restore) survey(ctx context.Context) error {
 
 func (c *Cluster) newRestore(from *reading) *restore {
 	status := c.newest()
-	if _, shared := from.Target.(target.Shared); shared && status.Level >= release.Level1 {
+	if _, shared := from.Target.(target.Shared); shared {
 		from.delegate(c)
 	}
 	return &restore{
@@ -115,13 +114,7 @@ func (r *restore) prepare(ctx context.Context) (*store.BeginRestore, error) {
 		// A cluster below that level does this when it is upgraded.
 		begin.Earliest = r.manifest.carried().EarliestAfter(r.manifest.Level)
 	}
-	if begin.Backup = r.name; r.newest().Level == release.Level0 {
-		// There no call says when it began.
-		begin.Earliest = 0
-	} else if begin.Earliest != 0 && slices.ContainsFunc(r.newest().Nodes, func(n admin.Node) bool { return n.Knows == release.Level1 }) {
-		fmt.Fprintln(r.Progress, "nodes of release 0.6.0 cannot take the backup's earliest call, so a call that began over an hour before it could use a forgotten ID again")
-		begin.Earliest = 0
-	}
+	begin.Backup = r.name
 	return begin, r.check(ctx, r.isLoaded)
 }
 

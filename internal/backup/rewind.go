@@ -14,7 +14,6 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/progress"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -133,9 +132,6 @@ func (a *Archive) Check(ctx context.Context, at time.Time) (string, error) {
 
 // beginReplay returns the aim of the restore that the shards have begun, if there is one: from this archive, or from any if that is nil.
 func (c *Cluster) beginReplay(ctx context.Context, o Options, a *Archive) (r *replay, begun aim, _ error) {
-	if err := c.newest().Level.Allows("a restore from an archive", release.Level1); err != nil {
-		return nil, begun, err
-	}
 	r = &replay{restore: c.newRestore(&reading{Options: o}), archive: a, stride: entriesInRound}
 	r.laterDecisions = r.replayDecisions
 	err := c.eachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
@@ -180,7 +176,7 @@ func (r *replay) loadBase(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := from.checkLevel(ctx, r.newest().Level); err != nil {
+	if err := from.checkLevel(r.newest().Level); err != nil {
 		return err
 	}
 	r.Target, r.manifest, r.base.manifest = from.Target, from.manifest, from.manifest

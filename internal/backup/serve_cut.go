@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -106,7 +105,7 @@ func (s *server) sendPart(r *http.Request, st *stream, o store.Outline, pause *r
 		Shard: st.shard, Summary: o.Summary, speaks: speaks{format}, Access: o.Access, Expiry: s.expiry(),
 		Ranges: o.Owners.Moved, Pause: pause.Lasted, Arrears: pause.Arrears, Switches: o.Switches, PendingSize: len(o.Pending),
 	}
-	if err := cmp.Or(checkCommand(r, len(part.Ranges) > 0), checkSettles(r, o.Pending), checkNamesLevel(r, s.Levels().Pinned)); err != nil {
+	if err := wire.CheckSender(r.Header); err != nil {
 		return nil, err
 	}
 	summary, _ := json.Marshal(part) // it holds only numbers and a word

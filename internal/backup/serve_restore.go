@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/storage/store"
 )
@@ -35,7 +35,7 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, fmt.Sprintf("there is no shard %d", shard), http.StatusBadRequest)
 		return
 	}
-	if err := checkCommand(r, len(m.Shards) > m.Settings.Shards || len(m.Owners().Moved) > 0); err != nil {
+	if err := wire.CheckSender(r.Header); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
@@ -113,10 +113,7 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 	} else {
 		s.replayed.Store(0)
 	}
-	answer := restoreAnswer{Origin: after.Origin, speaks: speaks{format}}
-	if m.Levels.InForce >= release.Level2 {
-		answer.Locks = &after.Locks
-	}
+	answer := restoreAnswer{Origin: after.Origin, speaks: speaks{format}, Locks: &after.Locks}
 	for _, o := range after.Ranges {
 		answer.Shards = max(answer.Shards, int(o.Shard)+1)
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/check/testcluster"
@@ -93,11 +94,12 @@ func stoppedMidRound(t *testing.T, level release.Level, shards int) (s *site, _ 
 	return s, store, with, filesRead()
 }
 
-// At level 1 nothing would show that the archive has lost the round's entries, and has them again in another order.
+// A standby of release 0.6.0 has no seals, so nothing would show that the archive has lost the round's entries, and has them again in another order.
 // The standby has one shard, since one that has not begun the round has no count, and rightly reads the archive.
 func TestAStandbyWithoutSealsEndsABegunRoundWithWhatItHasStaged(t *testing.T) {
 	testcluster.Long(t)
-	s, store, with, files := stoppedMidRound(t, release.Level1, 1)
+	s, store, with, files := stoppedMidRound(t, release.Highest, 1)
+	backup.Unseal(t, s.heads())
 	// The round's last files may have records of the next one too.
 	early := files[:len(files)/2]
 	store.Filter(func(w http.ResponseWriter, r *http.Request) bool {

@@ -18,7 +18,6 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
@@ -116,8 +115,8 @@ func TestARestoreFailsIfAShardIsLostAfterItsLoad(t *testing.T) {
 	}
 }
 
-// during runs a backup as at a level, and calls meanwhile between its cut and its first file.
-func (s *site) during(level release.Level, dir string, meanwhile func()) (notes string, code int) {
+// during runs a backup, and calls meanwhile between its cut and its first file.
+func (s *site) during(dir string, meanwhile func()) (notes string, code int) {
 	var all strings.Builder
 	once := sync.OnceFunc(meanwhile)
 	out := io.MultiWriter(&all, watcher(func(note string) {
@@ -125,37 +124,21 @@ func (s *site) during(level release.Level, dir string, meanwhile func()) (notes 
 			once()
 		}
 	}))
-	if level > release.Level0 {
-		_, code = s.command("", out, "backup", dir)
-	} else if err := s.backUpLevel0(dir, out); err != nil {
-		return all.String() + err.Error(), 1
-	}
+	_, code = s.command("", out, "backup", dir)
 	return all.String(), code
 }
 
-// atEachLevel is for what differs between the two ways of taking a backup.
-func atEachLevel(t *testing.T, test func(*testing.T, release.Level)) {
-	t.Parallel()
-	for level := range release.Level1 + 1 {
-		t.Run(fmt.Sprint("level ", level), func(t *testing.T) {
-			testcluster.Parallel(t)
-			test(t, level)
-		})
-	}
-}
-
-func TestAFolderHasOneBackup(t *testing.T) { atEachLevel(t, testAFolderHasOneBackup) }
-
-func testAFolderHasOneBackup(t *testing.T, level release.Level) {
+func TestAFolderHasOneBackup(t *testing.T) {
+	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 3, Shards: 2})
 	dir := filepath.Join(t.TempDir(), "backup")
-	if notes, code := s.during(level, dir, func() { s.refuses("is not empty", "backup", dir) }); code != 0 {
+	if notes, code := s.during(dir, func() { s.refuses("is not empty", "backup", dir) }); code != 0 {
 		t.Fatalf("exit code %d: %s", code, notes)
 	}
 	s.run("restore", "--check-only", dir)
 
 	check(t, os.RemoveAll(dir))
-	notes, code := s.during(level, dir, func() {
+	notes, code := s.during(dir, func() {
 		check(t, os.RemoveAll(dir))
 		s.commit(catena.NewTxn("p").Add("gold", 1))
 		s.run("backup", dir)
@@ -190,16 +173,15 @@ func TestACommandOfAnEarlierReleaseIsRefused(t *testing.T) {
 }
 
 func TestABackupLeavesAHungHeadThatHasLeftTheChain(t *testing.T) {
-	atEachLevel(t, func(t *testing.T, level release.Level) {
-		s := start(t, launch.Settings{Nodes: 4, Shards: 1})
-		s.run("wait")
-		head := must(s.Chain(t.Context(), 0))[0]
-		// A read that merely reaches its limit of a minute says "i/o timeout". From level 1 on another member has the cut.
-		notes, code := s.during(level, filepath.Join(t.TempDir(), "backup"), head.Pause)
-		if code != 0 || strings.Contains(notes, "is silent, and has left the chain") != (level == release.Level0) || strings.Count(notes, "cut 1 ") != 2-int(level) {
-			t.Errorf("exit code %d: %s", code, notes)
-		}
-	})
+	testcluster.Parallel(t)
+	s := start(t, launch.Settings{Nodes: 4, Shards: 1})
+	s.run("wait")
+	head := must(s.Chain(t.Context(), 0))[0]
+	// A read that merely reaches its limit of a minute says "i/o timeout". Another member has the cut.
+	notes, code := s.during(filepath.Join(t.TempDir(), "backup"), head.Pause)
+	if code != 0 || strings.Contains(notes, "is silent, and has left the chain") || strings.Count(notes, "cut 1 ") != 1 {
+		t.Errorf("exit code %d: %s", code, notes)
+	}
 }
 
 func TestStalledShardsKeepNoOtherOfTheirHeadFrozen(t *testing.T) {

@@ -145,9 +145,7 @@ func (p *packer) fill(ctx context.Context, cut *store.KeptCut, j *writeJob, foun
 		}
 		return p.Last
 	})
-	if level >= release.Level2 {
-		p.Level = level
-	}
+	p.Level = max(p.Level, level)
 	p.endBlock(true)
 	p.Size, p.SHA256 = int64(len(p.content)), hex.EncodeToString(p.sum.Sum(nil))
 	return err

@@ -45,14 +45,6 @@ func (c *exportCommand) Run(ctx context.Context, console *Console) error {
 	}
 	what := "keys"
 	if c.IDs {
-		if err := c.requireIDLevel(ctx, release.Level1); errors.Is(err, release.ErrLevel) {
-			return fmt.Errorf("%w\nTo export only the keys, pass --no-ids. Writes with named IDs can then apply again after an import", err)
-		} else if err != nil {
-			return err
-		}
-		if err := c.requireNewNodes(ctx, "leave out what forgotten IDs leave behind"); err != nil {
-			return fmt.Errorf("%w\nTo export only the keys, pass --no-ids", err)
-		}
 		what = "keys and IDs"
 	}
 	var keys int64
@@ -113,13 +105,6 @@ type importCommand struct {
 	clusterFlags `embed:""`
 }
 
-func (c *importCommand) mayAdoptIDs(ctx context.Context, needs release.Level) error {
-	if err := c.mayEditIDs(ctx, needs); err != nil {
-		return err
-	}
-	return c.requireNewNodes(ctx, "would let the source's forgotten IDs run again")
-}
-
 func (c *importCommand) Run(ctx context.Context, console *Console) error {
 	into, err := onePartition(c.Partition)
 	if err != nil {
@@ -133,7 +118,7 @@ func (c *importCommand) Run(ctx context.Context, console *Console) error {
 		defer in.Close()
 		keys, err := jsonl.Import(ctx, client, in, jsonl.ImportOptions{
 			Into: into, Overwrite: c.Overwrite, Progress: console.Err,
-			MayEditIDs: func(needs release.Level) error { return c.mayAdoptIDs(ctx, needs) },
+			MayEditIDs: func(needs release.Level) error { return c.mayEditIDs(ctx, needs) },
 			NewEditor:  func() *namedids.Editor { return c.newEditor(ctx) },
 		})
 		if _, bad := errors.AsType[*jsonl.LineError](err); bad {

@@ -22,12 +22,11 @@ const (
 )
 
 type feedCommand struct {
-	Keep       *time.Duration    `env:"-" xor:"off" placeholder:"DURATION" help:"Turn the feed on, and keep changes for this long, such as 4h."`
-	KeepValues *time.Duration    `env:"-" placeholder:"DURATION" help:"Has no effect: large values stay for as long as their changes."`
-	Size       *bytesize.Size    `env:"-" placeholder:"SIZE" help:"The most that each shard keeps of changes, and of their values of 4 KiB or more too (default: as it is, or 8GiB at first)."`
-	Off        bool              `env:"-" xor:"off" help:"Turn the feed off, and drop all that it has. Release any archive first."`
-	Release    changes.ArchiveID `env:"-" placeholder:"ID" help:"Stop keeping the changes that this archive lacks, which may leave it with a gap. Stop its command first."`
-	JSON       bool              `env:"-" name:"json" help:"Print each shard's figures as JSON."`
+	Keep    *time.Duration    `env:"-" xor:"off" placeholder:"DURATION" help:"Turn the feed on, and keep changes for this long, such as 4h."`
+	Size    *bytesize.Size    `env:"-" placeholder:"SIZE" help:"The most that each shard keeps of changes, and of their values of 4 KiB or more too (default: as it is, or 8GiB at first)."`
+	Off     bool              `env:"-" xor:"off" help:"Turn the feed off, and drop all that it has. Release any archive first."`
+	Release changes.ArchiveID `env:"-" placeholder:"ID" help:"Stop keeping the changes that this archive lacks, which may leave it with a gap. Stop its command first."`
+	JSON    bool              `env:"-" name:"json" help:"Print each shard's figures as JSON."`
 
 	clusterFlags `embed:""`
 }
@@ -51,9 +50,6 @@ func (c *feedCommand) Run(ctx context.Context, console *Console) error {
 	settings, err := c.settings()
 	if err != nil {
 		return usage(err)
-	}
-	if c.KeepValues != nil {
-		console.note("catena: warning: --keep-values has no effect; large values stay for --keep, within --size")
 	}
 	return c.withHeads(ctx, func(heads *backup.Cluster) error {
 		if c.Release != "" {

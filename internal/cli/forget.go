@@ -30,7 +30,7 @@ func (c *forgetIDsCommand) Run(ctx context.Context, console *Console) error {
 	if c.Partition == "" || prefix == "" && !c.All {
 		return usage(errors.New("the partition or --prefix is empty; to forget every ID of a partition, use --all"))
 	}
-	if err := c.mayEditIDs(ctx, release.Level2); err != nil {
+	if err := c.mayEditIDs(ctx, release.Lowest); err != nil {
 		return fmt.Errorf("no ID was forgotten: %w", err)
 	}
 	editor := c.newEditor(ctx)
@@ -45,19 +45,19 @@ func (c *forgetIDsCommand) Run(ctx context.Context, console *Console) error {
 	return nil
 }
 
-func (f *clusterFlags) requireIDLevel(ctx context.Context, needs release.Level) error {
+func (f *clusterFlags) requireLevel(ctx context.Context, feature string, needs release.Level) error {
 	status, err := f.status(ctx)
 	if err != nil {
 		return err
 	}
-	return status.Level.Allows("exporting, importing or forgetting these named IDs", needs)
+	return status.Level.Allows(feature, needs)
 }
 
 func (f *clusterFlags) mayEditIDs(ctx context.Context, needs release.Level) error {
 	if admin, err := f.HasRole(transport.Admin); !admin {
 		return cmp.Or(err, fmt.Errorf("changing named IDs needs a certificate with the role admin, which %q lacks", f.Cert))
 	}
-	return f.requireIDLevel(ctx, needs)
+	return f.requireLevel(ctx, "importing or forgetting these named IDs", needs)
 }
 
 func (f *clusterFlags) newEditor(ctx context.Context) *namedids.Editor {

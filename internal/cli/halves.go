@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/sleep"
 )
 
@@ -86,7 +87,7 @@ func (c *halfAppliedCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	if err := c.requireNewNodes(ctx, "do not tell which parts the restore of a partition has undone"); err != nil {
+	if err := c.requireLevel(ctx, "finding half-applied commits", release.Lowest); err != nil {
 		return err
 	}
 	return c.withClient(func(client *catena.Client) error {

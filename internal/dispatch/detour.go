@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
@@ -36,7 +35,7 @@ var errDetourEnded = errors.New("the direct link works again")
 func (n *link) detour(failure error, lasting bool) net.Conn {
 	network, can := n.owner.options.Network.(Detouring)
 	chart := n.owner.routes.Load().chart
-	if !can || chart.Levels.InForce < release.Level2 || transport.StatusOf(failure) != 0 {
+	if !can || transport.StatusOf(failure) != 0 {
 		return nil
 	}
 	// A firewall refuses just as the machine of a stopped node does. But that node is soon back, or down in the map.

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
@@ -66,7 +65,7 @@ func TestAClientAddsLittleToACrowdButSoonRetriesAMachineThatIsDown(t *testing.T)
 func TestPollsUseAnOpenLinkWhileThatServes(t *testing.T) {
 	withConnsByHand(t, func(h *byHand) {
 		newer := bubbleMap
-		newer.Version, newer.Levels = 2, release.At(release.Level1)
+		newer.Version = 2
 		h.must(h.learn(&newer))
 		var conn net.Conn
 		tag := h.begin(&conn, make(chan error, 1))

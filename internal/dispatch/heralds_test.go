@@ -40,7 +40,7 @@ func (h *heralds) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func (h *heralds) run(t *testing.T, test func()) {
 	synctest.Test(t, func(t *testing.T) {
-		h.bubble = &bubble{t: t}
+		h.bubble = &bubble{t: t, longMap: true}
 		h.Dispatcher = New(Options{Cluster: "c", Timeout: time.Minute, Network: h})
 		defer time.Sleep(time.Minute)
 		defer h.Close()

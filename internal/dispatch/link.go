@@ -283,7 +283,6 @@ func (n *link) finish(done []*Call, now instant) []*Call {
 		n.timed(now - done[0].sentAt)
 		n.delay.note(done, now)
 		n.owner.bulk.note(done)
-		n.owner.routes.Load().explainOldNodes(done)
 	}
 	for group := range slices.Chunk(done, finishTogether) {
 		for _, k := range group {

@@ -64,10 +64,13 @@ func (h *byHand) begin(conn *net.Conn, ended chan<- error) wire.Tag {
 	if *conn == nil {
 		*conn = <-h.conns
 	}
-	_, body, err := transport.NewFrameReader(*conn).Next()
-	h.must(err)
-	tag, _, _ := wire.DecodeCall(new(wire.NewDecoder(body)))
-	return tag
+	for frames := transport.NewFrameReader(*conn); ; {
+		shard, body, err := frames.Next()
+		if h.must(err); shard != wire.MapShard {
+			tag, _, _ := wire.DecodeCall(new(wire.NewDecoder(body)))
+			return tag
+		}
+	}
 }
 
 func TestAnAnswerBeforeOneThatWaitsForMemoryEndsItsCall(t *testing.T) {

@@ -26,7 +26,7 @@ type informant struct {
 func (p *poller) informantAt(address string) *informant {
 	found, _ := p.informants.Load(address)
 	i, _ := found.(*informant)
-	if i == nil || i.failedAt.Load() > i.link.heardAt.Load() || p.owner.routes.Load().mayHaveOldNodes() {
+	if i == nil || i.failedAt.Load() > i.link.heardAt.Load() {
 		return nil
 	}
 	return i

@@ -37,7 +37,6 @@ func (d *Dispatcher) enqueue(partition string, k *Call, now instant) *Failure {
 			return d.unrouted.add(k, now)
 		}
 	}
-	r.fitOldNodes(k)
 	l := r.laneOf(cluster.HashOf(partition), k)
 	var shed bool
 	if k.expendable, shed = r.lighterThan(l).judge(k, now); shed {
@@ -50,7 +49,7 @@ func (r *routes) laneOf(h cluster.Hash, k *Call) *lane {
 	place := int(smallWrites)
 	switch {
 	case k.Kind == wire.KindRead && !wire.IsQueued(k.Request):
-		if place = int(reads); k.withWrites && !r.mayHaveOldNodes() {
+		if place = int(reads); k.withWrites {
 			place++
 		}
 		if readers := (r.perShard - int(reads)) / 2; readers > 1 {
@@ -111,7 +110,6 @@ func (d *Dispatcher) learn(delta *cluster.Delta) error {
 	}
 	if first {
 		for _, k := range d.unrouted.close() {
-			r.fitOldNodes(k)
 			_ = r.laneOf(k.hash(), k).adopt(k, now) // no lane closes while the client lives
 		}
 	}

@@ -56,7 +56,7 @@ func (d *delay) note(done []*Call, now instant) {
 
 func (n *link) slack() time.Duration {
 	late := time.Duration(n.delay.Load()) - usualDelay
-	if late <= 0 || n.class != smallWrites || n.owner.watcher.calls.Load() < manyCalls || n.owner.routes.Load().mayHaveOldNodes() {
+	if late <= 0 || n.class != smallWrites || n.owner.watcher.calls.Load() < manyCalls {
 		return 0
 	}
 	return (late / delaysPerSlack).Truncate(time.Millisecond)

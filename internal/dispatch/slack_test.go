@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
@@ -74,21 +73,16 @@ func (n *lateNode) trickle(after time.Duration) (frames int64, longest time.Dura
 func TestOnlyABusyClientWhoseCallsHaveBecomeLateGathersThem(t *testing.T) {
 	const quick, late = 2 * time.Millisecond, 100 * time.Millisecond
 	for name, c := range map[string]struct {
-		level            release.Level
 		others           int
 		atFirst, timeout time.Duration
 		gathers          bool
 	}{
-		"a queue":         {release.Level1, manyCalls, quick, time.Second, true},
-		"short deadlines": {release.Level1, manyCalls, quick, 3 * late / 2, false},
-		"a long way":      {release.Level1, manyCalls, late, time.Second, false},
-		"few callers":     {release.Level1, 1, quick, time.Second, false},
-		"old nodes":       {0, manyCalls, quick, time.Second, false},
+		"a queue":         {manyCalls, quick, time.Second, true},
+		"short deadlines": {manyCalls, quick, 3 * late / 2, false},
+		"a long way":      {manyCalls, late, time.Second, false},
+		"few callers":     {1, quick, time.Second, false},
 	} {
 		withConnsByHand(t, func(h *byHand) {
-			newer := bubbleMap
-			newer.Version, newer.Levels.InForce = 2, c.level
-			h.must(h.learn(&newer))
 			n := &lateNode{byHand: h, timeout: c.timeout}
 			for range 2 {
 				go func() { n.serve(<-h.conns) }()

@@ -29,6 +29,8 @@ type bubble struct {
 	polls, writes         atomic.Int64
 	// changes counts the versions of the map after the first.
 	changes atomic.Uint64
+	// longMap has each question on a link answered with nothing, as if the map were too long for it.
+	longMap bool
 }
 
 var bubbleMap = cluster.Delta{
@@ -54,12 +56,16 @@ func inBubble(t *testing.T, answerAfter, mapAfter time.Duration, test func(*bubb
 func (b *bubble) URL(address, path string) string { return "http://" + address + path }
 func (b *bubble) HTTPClient() *http.Client        { return &http.Client{Transport: b} }
 
-func (b *bubble) RoundTrip(*http.Request) (*http.Response, error) {
+func (b *bubble) poll() ([]byte, error) {
 	b.polls.Add(1)
 	time.Sleep(b.mapAfter)
 	newest := bubbleMap
 	newest.Version += cluster.MapVersion(b.changes.Load())
-	body, err := json.Marshal(newest)
+	return json.Marshal(newest)
+}
+
+func (b *bubble) RoundTrip(*http.Request) (*http.Response, error) {
+	body, err := b.poll()
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(string(body)))}, err
 }
 
@@ -67,9 +73,19 @@ func (b *bubble) Dial(context.Context, string, string, http.Header) (net.Conn, e
 	near, far := net.Pipe()
 	go func() {
 		for frames := transport.NewFrameReader(bufio.NewReader(far)); ; {
-			_, body, err := frames.Next()
+			shard, body, err := frames.Next()
 			if err != nil {
 				return
+			}
+			if shard == wire.MapShard {
+				go func() {
+					var changes []byte
+					if !b.longMap {
+						changes, _ = b.poll()
+					}
+					_, _ = far.Write(frameOf(wire.MapTag, changes))
+				}()
+				continue
 			}
 			b.writes.Add(1)
 			out := transport.BeginFrame(nil, 0)

@@ -101,6 +101,10 @@ func (n *testNode) serveShards(w http.ResponseWriter, r *http.Request) {
 		var shard cluster.ShardID
 		var body []byte
 		shard, body, err = frames.Next()
+		if shard == wire.MapShard || shard == wire.SlackShard {
+			// The client then asks for the map by HTTP.
+			continue
+		}
 		link.frames.Add(1)
 		for d := wire.NewDecoder(body); d.More(); {
 			tag, _, request := wire.DecodeCall(&d)

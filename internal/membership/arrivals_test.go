@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/plan"
 )
@@ -24,7 +25,7 @@ func TestANodeThatKnowsTheChangeInFlightHaltsNothingAndOneThatKnowsMoreDoes(t *t
 
 			c, self := newStream(nil), cluster.Peer{Node: "n", Run: 1}
 			go func() {
-				s.arrive(c, &feed.Up{Hello: &feed.Hello{Term: 1, Registration: cluster.Registration{Peer: self, Binding: s.state.Binding(), Since: s.state.Version() + ahead}}})
+				s.arrive(c, &feed.Up{Hello: &feed.Hello{Term: 1, Registration: cluster.Registration{Peer: self, Knows: release.Highest, Binding: s.state.Binding(), Since: s.state.Version() + ahead}}})
 				s.arrive(c, &feed.Up{Audience: true})
 			}()
 			take := func() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/plan"
@@ -75,7 +76,7 @@ func TestNodeGetsItsOwnNewsAtOnceAndTheMapWhenClientsAsk(t *testing.T) {
 		}
 
 		self := cluster.Peer{Node: "n", Run: 1}
-		receive(&feed.Up{Hello: &feed.Hello{Term: 1, Registration: cluster.Registration{Peer: self}}})
+		receive(&feed.Up{Hello: &feed.Hello{Term: 1, Registration: cluster.Registration{Peer: self, Knows: release.Highest}}})
 		next()
 		publish := func(epoch cluster.Epoch) {
 			s.mu.Lock()

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/group"
@@ -91,7 +90,7 @@ func (s *service) surveyMembers(ctx context.Context) error {
 func (s *service) missedNodes(except map[cluster.NodeName]time.Time) []cluster.NodeName {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.planner == nil || s.state.Levels().InForce < release.Level2 {
+	if s.planner == nil {
 		return nil
 	}
 	names := slices.DeleteFunc(s.planner.Missed(), func(name cluster.NodeName) bool { return !except[name].IsZero() })

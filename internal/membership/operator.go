@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -117,7 +118,7 @@ func decideCall(p *plan.Planner, path string, r admin.Request) (*plan.Change, er
 	if path == admin.RebuildPath {
 		return p.Rebuild(plan.Attestation{Nodes: r.Nodes, Stopped: r.Stopped, Destroyed: r.Destroyed}, rand.Uint32())
 	}
-	if err := p.Halted(); err != nil {
+	if err := cmp.Or(p.Halted(), p.BelowLowest()); err != nil {
 		return nil, err
 	}
 	if r.Follows == 0 || path == admin.AddShardsPath {
@@ -140,9 +141,6 @@ func decideWord(p *plan.Planner, path string, r admin.Request) (*plan.Change, er
 	case admin.AcceptLossPath:
 		return p.AcceptLoss(*r.Shard)
 	case admin.DiscardPath:
-		if err := p.CheckDiscard(r.Node, r.Shard); err != nil {
-			return nil, err
-		}
 		return p.Discard(r.Node, r.Shard)
 	case admin.AddShardsPath:
 		return p.AddShards(r.Shards)

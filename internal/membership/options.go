@@ -34,7 +34,7 @@ type Options struct {
 	// such a cluster serves nothing. Turn it on for a restore, a cut-over or a standby. See journal/freeze.md.
 	AwaitRestore bool `help:"Serve no call until a backup has been restored into the new cluster. It counts only at the first start."`
 	// FirstLevel is for tests of clusters that are yet to be upgraded.
-	FirstLevel *release.Level `help:"Found a new cluster at this level, and not at the highest." hidden:""`
+	FirstLevel *release.Level `help:"Found a new cluster at this level, or at least at 2, and not at the highest." hidden:""`
 
 	Nodes          int           `help:"Wait for this many nodes before the first placement (default: until nodes stop arriving)."`
 	StandInGrace   time.Duration `help:"How long a failed node may stay away before its copies are rebuilt elsewhere." default:"5m"`

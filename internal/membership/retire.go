@@ -9,9 +9,6 @@ func (s *service) mayRetire(r *retire.Record) (nodes []retire.Server, _ error) {
 	defer s.mu.Unlock()
 	switch id := s.clusterIDLocked(); {
 	case id == r.Cluster:
-		if err := retire.AllowedAt(s.state.Level()); err != nil {
-			return nil, err
-		}
 		for _, n := range s.state.Delta(0).Nodes {
 			nodes = append(nodes, retire.Server{Node: n.Name, Address: n.Address})
 		}

@@ -21,6 +21,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/membership/feed"
 )
@@ -192,7 +193,8 @@ func startCrowd(ctx context.Context) *crowd {
 	for i := range *scaleNodes {
 		peer := cluster.Peer{Node: cluster.NodeName(fmt.Sprint("node-", i)), Run: cluster.RunID(maphash.Comparable(c.seed, i))}
 		e := &extra{crowd: c, herald: i < cluster.Heralds, heartbeat: 100 * time.Millisecond, configs: map[cluster.ShardID]*cluster.Config{}, Registration: cluster.Registration{
-			Peer: peer, Address: fmt.Sprintf("host-%d:%d", i/3, 7400+i%3), Host: fmt.Sprint("host-", i/3), Rack: fmt.Sprint("rack-", i/3%4), Runs: []cluster.RunID{peer.Run},
+			Knows: release.Highest,
+			Peer:  peer, Address: fmt.Sprintf("host-%d:%d", i/3, 7400+i%3), Host: fmt.Sprint("host-", i/3), Rack: fmt.Sprint("rack-", i/3%4), Runs: []cluster.RunID{peer.Run},
 		}}
 		running, stop := context.WithCancel(ctx)
 		c.nodes, e.stop = append(c.nodes, e), stop

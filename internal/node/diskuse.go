@@ -96,7 +96,7 @@ func (n *node) holdings() []admin.Holding {
 	all := []admin.Holding{
 		{Bytes: inChains, Holder: "the databases of its chains"},
 		{Bytes: outside, Passing: true, Holder: fmt.Sprintf("the copies of shards whose chains it has left (%s), "+
-			"until those are whole and a member newer than 0.6.0 has said so or, under an alarm, until `catena discard`", admin.Some(left))},
+			"until those are whole and a member has said so or, under an alarm, until `catena discard`", admin.Some(left))},
 		log,
 		{Bytes: sizes.others, Holder: "its reserve, and other files in its folder"},
 		{Bytes: d.Size - d.Free - sizes.shards - sizes.log - sizes.others, Holder: "files outside its folder"},

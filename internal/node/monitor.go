@@ -29,7 +29,7 @@ func (n *node) monitorRoutes(mux *http.ServeMux, feed *feedserver.Server) {
 	mux.HandleFunc("GET "+admin.ActivityPath, func(w http.ResponseWriter, _ *http.Request) {
 		health := n.currentHealth()
 		a := admin.Activity{Node: n.self.Node, DiskWait: health.DiskWait, Cut: names(health.Cut), Space: n.holdings()}
-		a.OldClients, a.HadOldClient, a.Memory = n.replicas.OldClients(), n.oldClients.Recent(), uint64(n.Memory)
+		a.Memory = uint64(n.Memory)
 		a.Hot = n.replicas.Heat().Hottest(admin.HotOfNode, admin.HotOfNode)
 		sizes := n.space.Disk().Shards
 		for _, r := range n.replicas.Readings() {

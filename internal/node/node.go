@@ -13,8 +13,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"example.com/catena/internal/admin/retire"
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
@@ -27,7 +25,6 @@ import (
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/mesh"
 	"example.com/catena/internal/replication/replica"
-	"example.com/catena/internal/replication/reshard"
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/diskmeter"
@@ -67,7 +64,6 @@ type node struct {
 	mesh           *mesh.Mesh
 	agent          *agent.Agent
 	health         health
-	oldClients     *reshard.Sighting
 
 	diskUse diskUse
 	// shardCounts is set before the agent runs.
@@ -129,7 +125,6 @@ func serve(ctx context.Context, o Options) error {
 	go func() { stop(n.agent.Run(alive)) }()
 	go n.watch(alive)
 	go n.narrate(alive)
-	go n.watchOldClients(alive)
 	go n.splitLargeShards(alive)
 	go n.checkRecoveredShards(alive)
 	n.logger.Info("node started", "run", n.self, "address", o.Advertise, "memory", o.Memory, "release", release.Name())
@@ -160,14 +155,13 @@ func (n *node) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.oldClients = reshard.OpenSighting(vfs.Default, n.Dir, time.Now())
 	debug.FreeOSMemory()
 	debug.SetGCPercent(garbageAtStart)
 	defer func() { go n.budget.spaceCollections(ctx) }()
 	go n.space.Spares.Run(ctx)
 	n.stores, err = store.NewEnv(store.Options{
 		FS: n.storeFS, Memory: n.budget.stores, Ledger: n.memory, FlushAfter: n.budget.flushAfter, MayMerge: n.space.MayMerge, Drafts: n.log.Drafts,
-		Spares: n.space.Spares, Scheduler: n.scheduler, CopyRate: int64(n.CopyRate), Level: n.folder.Level, Fatal: n.fatal, Logger: n.logger,
+		Spares: n.space.Spares, Scheduler: n.scheduler, CopyRate: int64(n.CopyRate), Fatal: n.fatal, Logger: n.logger,
 	})
 	if err != nil {
 		return err

@@ -47,5 +47,5 @@ func (n *node) mayRetire(r *retire.Record) ([]retire.Server, error) {
 			return nil, fmt.Errorf("node %q serves shard %d, which is not frozen; if it has only missed the freeze, restart it", n.self.Node, c.Shard)
 		}
 	}
-	return nil, retire.AllowedAt(m.Levels.InForce)
+	return nil, nil
 }

@@ -25,7 +25,13 @@ import (
 func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	mux := http.NewServeMux()
 	maps := replica.Maps{NodesSince: (&nodeList{newest: n.newestMap}).since, Changes: n.agent.Changes}
-	mux.HandleFunc("GET "+wire.ClientPath, func(w http.ResponseWriter, r *http.Request) { n.replicas.ServeClient(w, r, maps) })
+	mux.HandleFunc("GET "+wire.ClientPath, func(w http.ResponseWriter, r *http.Request) {
+		if err := wire.CheckSender(r.Header); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		n.replicas.ServeClient(w, r, maps)
+	})
 	mux.HandleFunc("GET "+cluster.StatsPath, n.serveStats)
 	n.monitorRoutes(mux, feedserver.Routes(mux, n.replicas))
 	n.faultRoutes(mux)

@@ -23,14 +23,10 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/base/release"
 )
 
 // File is in the folder of a retired server, and holds a Record as JSON.
 const File = "retired"
-
-// AllowedAt returns an error while the cluster can go back to a release that would pass over the File.
-func AllowedAt(level release.Level) error { return level.Allows("retiring a cluster", release.Level1) }
 
 // Server is a node, or without a name a member of the membership service.
 type Server struct {

@@ -34,7 +34,7 @@ type ImportOptions struct {
 // keys. It reads its input up to four times: to check it, to compare it with
 // the cluster, to store its IDs and to store its keys.
 func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, o ImportOptions) (int64, error) {
-	m := &importer{ImportOptions: o, client: client, in: in, repeats: newRepeats(), needs: release.Level1}
+	m := &importer{ImportOptions: o, client: client, in: in, repeats: newRepeats(), needs: release.Lowest}
 	err := m.check(ctx)
 	if err == nil && m.ids > 0 {
 		if err = o.MayEditIDs(m.needs); err != nil {

@@ -16,7 +16,7 @@ import (
 type Settings struct {
 	// Keep is for how long records stay, with their large values.
 	Keep time.Duration `json:"keep_ns"`
-	// KeepValues is stored and shown, but only a head of release 0.6.0 goes by it. New settings have it equal to Keep.
+	// KeepValues has no effect. The stored form needs it, and new settings have it equal to Keep.
 	KeepValues time.Duration `json:"keep_values_ns"`
 	// Size bounds the bytes of the records, and those of the large values too.
 	Size int64 `json:"size"`

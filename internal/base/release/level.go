@@ -19,6 +19,8 @@ const (
 	// Level3 lets a cluster cede its shards to a standby, and a recovered shard learn what its guests applied.
 	Level3
 
+	// Lowest is the lowest level at which this build runs a cluster. It reads the stored data of all earlier ones.
+	Lowest = Level2
 	// Highest is the highest level that this build knows.
 	Highest = Level3
 )
@@ -41,6 +43,10 @@ func (l Levels) Join(other Levels) Levels {
 
 // Covers reports whether neither level is below other's.
 func (l Levels) Covers(other Levels) bool { return l.Join(other) == l }
+
+// ErrTooOld is part of each refusal to run beside older programs below Lowest.
+var ErrTooOld = errors.New("to upgrade node by node, first run release 0.7.0 on every node and member, and then `catena upgrade`; " +
+	"or stop them all, and start them all with the new program")
 
 // ErrLevel is part of each error of Allows.
 var ErrLevel = errors.New("run the new program on every node and member, and then `catena upgrade`")

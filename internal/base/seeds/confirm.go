@@ -40,9 +40,6 @@ func (s *Survey) confirm(id cluster.ID) error {
 	noMap := true
 	for _, witness := range t.of(id) {
 		servers, err := fetch[Servers](s, witness.Endpoint, AddressesPath, listTimeout, maxList)
-		if lacksAddresses(err) {
-			servers, err = s.serversInStatus(witness.Endpoint)
-		}
 		listed := s.listed(t.silent(), servers)
 		if t.mostAre(func(a answer) bool { return namedIt(a) || slices.Contains(listed, a.place()) }) {
 			return nil

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"errors"
 	"net/http"
 	"strconv"
 
@@ -9,13 +10,16 @@ import (
 	"example.com/catena/internal/base/release"
 )
 
-// LevelHeader has the highest level that a client or a command knows. From level 1 on it follows a partition that has moved.
+// LevelHeader has the highest level that a client or a command knows. Those before release 0.6.0 name none.
 const LevelHeader = "Catena-Client-Level"
 
-// Follows reports whether the sender of a request does.
-func Follows(request http.Header) bool {
-	level, err := strconv.Atoi(request.Get(LevelHeader))
-	return err == nil && level >= int(release.Level1)
+// CheckSender refuses a client or a command that names no level. It could not follow a partition that has moved,
+// decode a deadline, or copy a commit over several partitions whole.
+func CheckSender(request http.Header) error {
+	if request.Get(LevelHeader) == "" {
+		return errors.New("this client or command is from before release 0.6.0, and too old for the cluster; upgrade it")
+	}
+	return nil
 }
 
 // WithLevel adds LevelHeader to a request's.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -203,7 +204,7 @@ func TestClientsThatNeverReadHarmOnlyThemselves(t *testing.T) {
 	for i := range 24 {
 		op := wire.Op{Code: wire.OpScan, N: int64(i % 3 * 2)}
 		request := (&wire.Request{Kind: wire.KindRead, Partition: []byte(key(0)), Ops: op.Append(nil)}).Append(nil)
-		conn, err := new(transport.Network).Dial(t.Context(), r.Nodes()[0].Address, wire.ClientPath, nil)
+		conn, err := new(transport.Network).Dial(t.Context(), r.Nodes()[0].Address, wire.ClientPath, wire.WithLevel(http.Header{}))
 		r.must(err)
 		defer conn.Close()
 		go repeat(conn, cluster.ShardOf(key(0), oneNode.Shards), request)

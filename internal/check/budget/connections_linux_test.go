@@ -165,7 +165,7 @@ func (c *crowd) save(ctx context.Context, client *http.Client, partition int, pr
 
 // halfOfAFrame is a Go client that stops in a small call.
 func (c *crowd) halfOfAFrame(ctx context.Context, _ int) {
-	conn, err := c.network.Dial(ctx, c.address, wire.ClientPath, nil)
+	conn, err := c.network.Dial(ctx, c.address, wire.ClientPath, wire.WithLevel(http.Header{}))
 	if err != nil {
 		return
 	}

@@ -49,7 +49,7 @@ func silentConnection(ctx context.Context, _ *rig, p *testcluster.Process, full 
 }
 
 func clientStream(ctx context.Context, r *rig, p *testcluster.Process, full func()) {
-	conn, err := r.network().Dial(ctx, p.Address, wire.ClientPath, nil)
+	conn, err := r.network().Dial(ctx, p.Address, wire.ClientPath, wire.WithLevel(http.Header{}))
 	if full(); err == nil {
 		<-ctx.Done()
 		_ = conn.Close()

@@ -17,7 +17,7 @@ const feedDisk, feedSave = 300 * mib, mib / 2
 
 func startWithFeed(t *testing.T) *rig {
 	r := start(t, launch.Settings{Nodes: 3, Shards: 1}, feedDisk)
-	r.command(patience, "feed", "--keep", "1h", "--keep-values", "1h")
+	r.command(patience, "feed", "--keep", "1h")
 	return r
 }
 

@@ -183,7 +183,7 @@ func (r *rig) startCluster() {
 	}
 	if r.older {
 		if o.Binary = r.options.olderProgram(); r.options.From == "" {
-			o.MemberFlags = append(o.MemberFlags, "--first-level", "0")
+			o.MemberFlags = append(o.MemberFlags, "--first-level", "2")
 		}
 	}
 	if r.copyRate > 0 {

@@ -17,7 +17,6 @@ import (
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/dispatch"
 )
@@ -374,7 +373,7 @@ func (c *Consumer[T]) take(ctx context.Context, p *poll[T]) (taken bool, _ error
 		return false, err
 	}
 	if err := p.failure(); err != nil {
-		return false, cmp.Or(c.chart.Levels.InForce.Allows("the change feed", release.Level1), err)
+		return false, err
 	}
 	// The next poll begins with the first place that this one had no room for.
 	if skipped := slices.IndexFunc(p.pages, func(page changes.Page) bool { return page.Status == changes.Unserved && page.Behind }); skipped > 0 {

@@ -298,10 +298,7 @@ func (a *Agent) nextMessage(l *link) (*feed.Up, time.Duration) {
 	defer a.mu.Unlock()
 	if a.leader != l {
 		l.session = 0
-		if m := a.Map(); m != nil && m.Levels.InForce >= release.Level2 {
-			return &feed.Up{Node: a.options.Registration.Node}, feed.PingEvery
-		}
-		return &feed.Up{}, feed.PingEvery
+		return &feed.Up{Node: a.options.Registration.Node}, feed.PingEvery
 	}
 	up := &feed.Up{Audience: a.hasAudienceLocked()}
 	if l.session != l.leading {

@@ -56,6 +56,10 @@ func (a *Agent) noticeLevels(l *link, n *feed.Notice) error {
 	if pinned := a.levels().Pinned; n.Knows < pinned {
 		return fmt.Errorf("this node's folder is at level %d, and the program of the member at %s knows only level %d: %w", pinned, l.address, n.Knows, errOlderMember)
 	}
+	if err := a.checkOldLeader(l, n); err != nil {
+		a.fail(err)
+		return err
+	}
 	if n.Binding != *a.binding.Load() {
 		return nil
 	}

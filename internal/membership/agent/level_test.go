@@ -61,3 +61,24 @@ func TestANodeTellsOfALevelInForceOnlyOnceItsReplicasHaveIt(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeEndsUnderAnOlderLeaderBelowTheLowestLevel(t *testing.T) {
+	ours := cluster.Binding{Cluster: "ours"}
+	for _, c := range []struct {
+		knows, level release.Level
+		leading      uint64
+		ends         bool
+	}{
+		{0, 0, 1, true}, {1, 1, 1, true}, {2, 1, 1, true},
+		{2, 1, 0, false}, {2, 2, 1, false}, {release.Highest, 1, 1, false},
+	} {
+		store := new(storedLevels)
+		a := New(Options{Binding: ours, Levels: store})
+		var end error
+		a.fail = func(err error) { end = err }
+		err := a.noticeLevels(new(link), &feed.Notice{Binding: ours, Placed: true, Leading: c.leading, Knows: c.knows, Levels: release.At(c.level)})
+		if errors.Is(end, release.ErrTooOld) != c.ends || (err != nil) != c.ends || c.ends && store.levels.Pinned > 0 {
+			t.Errorf("%+v gives %v, ends the node with %v, and leaves %+v", c, err, end, store.levels)
+		}
+	}
+}

@@ -34,7 +34,7 @@ const (
 
 // Up is a message from a node. Its parts apply in the order of the fields.
 type Up struct {
-	// Node names the sender to a member that does not lead, from release.Level2 on.
+	// Node names the sender to a member that does not lead.
 	Node    cluster.NodeName `json:"node,omitempty"`
 	Hello   *Hello           `json:"hello,omitempty"`
 	Reports []cluster.Report `json:"reports,omitempty"`
@@ -97,7 +97,7 @@ type Echo struct {
 	Clock int64         `json:"clock_us"`
 	// Left is the member's time when it sent the echo.
 	Left int64 `json:"left_us"`
-	// Most has the same for the latest time that most members have reached. A leader gives it from release.Level2 on.
+	// Most has the same for the latest time that most members have reached. Only a leader gives it.
 	Most *Echo `json:"most,omitempty"`
 }
 

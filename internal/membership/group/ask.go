@@ -59,7 +59,7 @@ type Answer struct {
 	// Hears and Heard are its Hearing.
 	Hears int                `json:"hears,omitempty"`
 	Heard []cluster.NodeName `json:"heard,omitempty"`
-	// Clock is its time, in Unix microseconds, from release.Level2 on. It was read between AskedAt and AnsweredAt on the caller's.
+	// Clock is its time, in Unix microseconds. It was read between AskedAt and AnsweredAt on the caller's.
 	Clock               int64     `json:"clock,omitzero"`
 	AskedAt, AnsweredAt time.Time `json:"-"`
 	// Fresh says that an entry proposed after the question arrived is committed.
@@ -116,9 +116,7 @@ func (g *Group) answer(asked ...cluster.NodeName) *Answer {
 	if g.sparesLeaderLocked() {
 		a.Waiting = cmp.Or(a.Waiting, sparing)
 	}
-	if a.Pinned >= release.Level2 {
-		a.Clock = fault.Wall(time.Now()).UnixMicro()
-	}
+	a.Clock = fault.Wall(time.Now()).UnixMicro()
 	a.Settled = g.gaps.term != 0
 	return a
 }

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/sleep"
 )
 
@@ -119,7 +120,7 @@ func (g *Group) begin(ctx context.Context) (verdict, error) {
 	if v.found {
 		v.charter.Cluster = cluster.ID(strings.ToLower(rand.Text()[:16]))
 		if first := g.options.FirstLevel; first != nil {
-			v.charter.Level = min(v.charter.Level, *first)
+			v.charter.Level = min(v.charter.Level, max(*first, release.Lowest))
 		}
 		g.options.Logger.Info("founding a new cluster", "cluster", v.charter.Cluster, "at_level", v.charter.Level)
 	}

@@ -82,6 +82,9 @@ func (q *inquiry) roster() (Roster, []string) {
 
 // judge applies the rule for a start. It is pure.
 func (q *inquiry) judge() (verdict, error) {
+	if err := q.checkOldMembers(); err != nil {
+		return verdict{}, err
+	}
 	charter := q.charter()
 	if charter == nil {
 		return q.judgeFounding()

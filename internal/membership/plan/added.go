@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 )
 
 // ShardCount counts the founders and the shards that were added.
@@ -24,11 +23,7 @@ func (p *Planner) AddShards(count int) (*Change, error) {
 	p.sync()
 	count = max(count, len(p.shards))
 	if !p.state.Placed() {
-		// Such a service has no level either.
 		return nil, cluster.ErrNotPlaced
-	}
-	if err := p.state.Level().Allows("moving ranges", release.Level1); err != nil {
-		return nil, err
 	}
 	switch absent := p.absentSinceRebuild(); {
 	case count > cluster.MaxShards:

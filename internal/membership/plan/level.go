@@ -24,8 +24,7 @@ type Laggards struct {
 
 func (l Laggards) none() bool { return len(l.Older)+len(l.Unheard)+len(l.Storing) == 0 }
 
-// Laggards goes by registrations and not by records, which a leader that knew no levels may have written.
-// A node that is down and in no chain holds nothing up.
+// Laggards goes by registrations. A node that is down and in no chain holds nothing up.
 func (p *Planner) Laggards(level release.Level) (l Laggards) {
 	for _, n := range p.ring {
 		listed := n.session > 0 || p.listed(n.Node) != nil
@@ -84,7 +83,7 @@ func (p *Planner) dueLevels() release.Levels {
 // firstLevel is the highest that all processes of a new cluster know. It is set only with the first
 // placement, since until then a rebuild may give the service a cluster of a lower level.
 func (p *Planner) firstLevel() release.Level {
-	level := p.options.FirstLevel
+	level := max(p.options.FirstLevel, release.Lowest)
 	for _, n := range p.ring {
 		if n.session > 0 {
 			level = min(level, n.Knows)
@@ -95,7 +94,7 @@ func (p *Planner) firstLevel() release.Level {
 
 // checkProgram refuses a run that does not know the pinned level.
 func (p *Planner) checkProgram(r *cluster.Registration) error {
-	pinned := max(p.state.levels.Pinned, p.provenLevel)
+	pinned := max(p.state.levels.Pinned, p.provenLevel, release.Lowest)
 	// Another process that merely claims the name says nothing about a node that is in contact.
 	if n := p.nodes[r.Node]; n != nil && (n.Run == r.Run || !n.inContact()) {
 		n.outdated = r.Knows < pinned

@@ -7,17 +7,16 @@ import (
 	"example.com/catena/internal/base/release"
 )
 
-func TestAHeadIsToldOfAnAcceptedLossFromLevel2On(t *testing.T) {
-	for _, l := range []release.Level{release.Level1, release.Level2} {
-		w := worldKnowing(t, l, l, l, l, l, l)
-		chain := w.chain(0)
-		w.kill(chain...)
-		w.wantWaiting(time.Minute, "is down", chain...)
-		w.commit(w.planner.AcceptLoss(0))
-		w.await(time.Minute, "an open chain", func() bool { return w.config(0).Open })
-		c := w.config(0)
-		w.want(c.Era > 0 && c.LostIn == c.Era == (l == release.Level2), "at level %d the era is %d, and that of the loss %d", l, c.Era, c.LostIn)
-	}
+func TestAHeadIsToldOfAnAcceptedLoss(t *testing.T) {
+	l := release.Level2
+	w := worldKnowing(t, l, l, l, l, l, l)
+	chain := w.chain(0)
+	w.kill(chain...)
+	w.wantWaiting(time.Minute, "is down", chain...)
+	w.commit(w.planner.AcceptLoss(0))
+	w.await(time.Minute, "an open chain", func() bool { return w.config(0).Open })
+	c := w.config(0)
+	w.want(c.Era > 0 && c.LostIn == c.Era, "the era is %d, and that of the loss %d", c.Era, c.LostIn)
 }
 
 func TestAHeadIsToldOfALossAfterEveryForcedRecoveryAndNoOther(t *testing.T) {

@@ -181,6 +181,9 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 	if r.Node == "" || r.Run == 0 {
 		return errors.New("a node must register with a name and a run ID")
 	}
+	if err := p.refuseOldProgram(&r); err != nil {
+		return err
+	}
 	if err := p.admit(&r); err != nil {
 		return err
 	}

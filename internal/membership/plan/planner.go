@@ -35,6 +35,8 @@ type Planner struct {
 	behind string
 	// provenLevel is the highest level in force that a node has shown, where that was above the pinned one.
 	provenLevel release.Level
+	// oldProgramAt is the service's clock when a program that does not know release.Lowest last called.
+	oldProgramAt time.Duration
 	// callers are the nodes that wait for a rebuild, sorted by name.
 	callers []caller
 	// forked has the shards that they have shown to be on a history of their own.
@@ -105,6 +107,9 @@ func (p *Planner) Plan(now time.Duration) *Change {
 	p.sync()
 	if p.behind != "" {
 		return p.halt()
+	}
+	if p.BelowLowest() != nil {
+		return p.raiseToLowest()
 	}
 	if p.now >= p.sweepAt {
 		p.sweepAt = p.now + p.options.Heartbeat/10

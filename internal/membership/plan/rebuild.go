@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 )
 
 // caller is a node that has been turned away until the service is rebuilt.
@@ -132,6 +133,8 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 	}
 	binding := cluster.Binding{Cluster: callers[0].Binding.Cluster, Settings: settings, Generation: p.state.binding.Generation + 1, Rebuild: id}
 	change := &Change{Format: Format, Base: p.state.version, Rebuild: &binding}
+	// Every shard is recovered anew, by nodes that have stored this level.
+	change.raise(release.At(release.Lowest))
 	for _, c := range callers {
 		binding.Generation = max(binding.Generation, c.Binding.Generation.After(c.epochs()))
 		change.raise(c.Levels.Join(p.state.levels))

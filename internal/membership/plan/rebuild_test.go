@@ -14,7 +14,7 @@ import (
 
 // survivor registers a node of another cluster than the world's, with a copy of each of so many shards.
 func survivor(name cluster.NodeName, b cluster.Binding, shards int) cluster.Registration {
-	r := cluster.Registration{Peer: cluster.Peer{Node: name, Run: 1}, Runs: []cluster.RunID{1}, Binding: b}
+	r := cluster.Registration{Peer: cluster.Peer{Node: name, Run: 1}, Runs: []cluster.RunID{1}, Binding: b, Knows: release.Highest}
 	for id := range cluster.ShardID(shards) {
 		r.Memos = append(r.Memos, cluster.Memo{Shard: id, Highest: 1, Held: true})
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/membership/detect"
 )
 
@@ -80,7 +79,7 @@ func (p *Planner) recover(s *shard) {
 	}
 	p.edit(s, func(r *ShardRecord) {
 		r.assign(assembly, t)
-		if (r.AcceptLoss || t.forced) && p.state.Level() >= release.Level2 {
+		if r.AcceptLoss || t.forced {
 			r.Config.LostIn = r.Config.Era
 		}
 	})

@@ -38,7 +38,7 @@ type run struct {
 
 func (a *answers) add(call *store.Call, reply []byte) {
 	c, start := call.Origin.(*client), len(a.encoded)
-	a.encoded = wire.AppendAnswer(a.encoded, call.Tag, c.legible(reply))
+	a.encoded = wire.AppendAnswer(a.encoded, call.Tag, reply)
 	a.calls++
 	call.Lease().Release()
 	if n := len(a.runs); n > 0 && a.runs[n-1].client == c && start-a.runs[n-1].start < wire.Large {
@@ -93,7 +93,7 @@ func (f frame) decode(calls []store.Call) []store.Call {
 			f.client.hangUp()
 			break
 		}
-		calls = append(calls, store.Call{Origin: f.client, Tag: tag, Arrived: f.arrived, Deadline: f.arrived + patience, Request: request, FromOldClient: f.client.isOld})
+		calls = append(calls, store.Call{Origin: f.client, Tag: tag, Arrived: f.arrived, Deadline: f.arrived + patience, Request: request})
 	}
 	f.client.owed.Add(int64(len(calls) - first - 1))
 	return calls

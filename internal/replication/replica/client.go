@@ -53,8 +53,6 @@ type client struct {
 	sender Answers
 	hangUp context.CancelFunc
 	caller transport.Caller
-	// isOld says that it cannot follow a partition to another shard.
-	isOld bool
 	// wantsShort says that it has another connection for long answers.
 	wantsShort bool
 	// heardAt is when its bytes last came.
@@ -130,7 +128,7 @@ func (s *Set) ServeClient(w http.ResponseWriter, r *http.Request, maps Maps) {
 	if err != nil {
 		return
 	}
-	c := &client{conn: conn, caller: transport.CallerOf(r.Context()), isOld: !wire.Follows(r.Header), wantsShort: wire.WantsShortAnswers(r.Header), maps: maps, set: s}
+	c := &client{conn: conn, caller: transport.CallerOf(r.Context()), wantsShort: wire.WantsShortAnswers(r.Header), maps: maps, set: s}
 	// The handler returns, so that the HTTP server's buffers and stack do not last as long as the connection.
 	go c.serve()
 }
@@ -138,10 +136,6 @@ func (s *Set) ServeClient(w http.ResponseWriter, r *http.Request, maps Maps) {
 func (c *client) serve() {
 	ctx, hangUp := context.WithCancel(c.set.ctx)
 	defer hangUp()
-	if c.isOld {
-		c.set.oldClients.add(c.conn, 1)
-		defer c.set.oldClients.add(c.conn, -1)
-	}
 	sender := c.set.newSender()
 	c.sender, c.hangUp = sender, hangUp
 	c.bundler.conn, c.bundler.sender = c.conn, sender

@@ -10,7 +10,6 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fault"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/move"
@@ -25,7 +24,7 @@ import (
 const (
 	letterKind   = 1
 	passedOnKind = 2
-	// outboundKind is followed by the shard that the letter is for. It needs release.Level2.
+	// outboundKind is followed by the shard that the letter is for.
 	outboundKind = 3
 )
 
@@ -60,7 +59,7 @@ func (r *replica) postTo(c *cluster.Config, l *cross.Letter) {
 		first = xxh3.Hash(l.Body) + uint64(r.now)
 	}
 	to, sound := r.set.wayInto(c.Members, first)
-	if own := r.members(); !sound && len(own) > 1 && r.level >= release.Level2 {
+	if own := r.members(); !sound && len(own) > 1 {
 		follower, _ := r.set.wayInto(own[1:], first)
 		addressed := append(binary.AppendUvarint(nil, uint64(c.Shard)), l.Body...)
 		r.sendLetter(follower, r.shard, envelope{outboundKind, addressed}, l.Unhurried)

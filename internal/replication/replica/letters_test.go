@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/storage/cross"
 )
 
@@ -51,29 +50,26 @@ func TestLettersReachAChainThatTheirHeadIsCutOffFrom(t *testing.T) {
 	}
 }
 
-func TestAFollowerCarriesItsHeadsLetterOutFromLevel2On(t *testing.T) {
-	for level, want := range map[release.Level][]cluster.NodeName{release.Level1: {"far"}, release.Level2: {"follower", "far"}} {
-		r := newRig(t)
-		a, follower, far := r.start("a"), r.start("follower"), r.start("far")
-		other := &cluster.Config{Shard: 300, Members: []cluster.Member{far.as(cluster.Full)}}
-		a.Doubts = func(p cluster.Peer) bool { return p == far.Self }
-		follower.ConfigOf = func(id cluster.ShardID) *cluster.Config { return map[cluster.ShardID]*cluster.Config{300: other}[id] }
-		r.open(1, a.as(cluster.Full), follower.as(cluster.Full))
-		letter, stops := []byte("a letter"), make(chan cluster.NodeName, 8)
-		r.carry.Store(new(func(to cluster.NodeName, body []byte) []byte {
-			if to != "far" && bytes.HasSuffix(body, letter) || bytes.Equal(body, envelope{letterKind, letter}.Append(nil)) {
-				stops <- to
-			}
-			return body
-		}))
-		a.inside(func(r *replica) {
-			r.level = level
-			r.postTo(other, &cross.Letter{Body: letter})
-		})
-		for _, stop := range want {
-			if got := <-stops; got != stop {
-				t.Fatalf("at level %d the letter goes to %s, and not to %s", level, got, stop)
-			}
+func TestAFollowerCarriesItsHeadsLetterOut(t *testing.T) {
+	r := newRig(t)
+	a, follower, far := r.start("a"), r.start("follower"), r.start("far")
+	other := &cluster.Config{Shard: 300, Members: []cluster.Member{far.as(cluster.Full)}}
+	a.Doubts = func(p cluster.Peer) bool { return p == far.Self }
+	follower.ConfigOf = func(id cluster.ShardID) *cluster.Config { return map[cluster.ShardID]*cluster.Config{300: other}[id] }
+	r.open(1, a.as(cluster.Full), follower.as(cluster.Full))
+	letter, stops := []byte("a letter"), make(chan cluster.NodeName, 8)
+	r.carry.Store(new(func(to cluster.NodeName, body []byte) []byte {
+		if to != "far" && bytes.HasSuffix(body, letter) || bytes.Equal(body, envelope{letterKind, letter}.Append(nil)) {
+			stops <- to
+		}
+		return body
+	}))
+	a.inside(func(r *replica) {
+		r.postTo(other, &cross.Letter{Body: letter})
+	})
+	for _, stop := range []cluster.NodeName{"follower", "far"} {
+		if got := <-stops; got != stop {
+			t.Fatalf("the letter goes to %s, and not to %s", got, stop)
 		}
 	}
 }
@@ -94,7 +90,6 @@ func TestANodeWithoutAReplicaCarriesLettersBetweenTwoChains(t *testing.T) {
 		return body
 	}))
 	a.inside(func(r *replica) {
-		r.level = release.Level2
 		r.postTo(other, &cross.Letter{Body: letter})
 	})
 	if len(arrived) == 0 {

@@ -72,7 +72,7 @@ func (r *replica) updateLeases() {
 	}
 	l, writes := &r.leases, r.writes.ready.size()+parked
 	l.calls.Track(writes + r.reads.ready.size() + r.writes.answerBytes + overlay)
-	l.entries.Track(unapplied + r.parcels.size() + r.countReadBack())
+	l.entries.Track(unapplied + r.countReadBack())
 	r.countBacklog(unapplied)
 	r.forgetStandInLog()
 	if held := l.large.Held(); held > 0 {

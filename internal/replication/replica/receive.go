@@ -15,11 +15,7 @@ func (r *replica) receive() {
 			in.buffer.Release()
 			continue
 		}
-		if r.receiveParcel(in) {
-			continue
-		}
-		whole, err := r.parcels.decodeWhole(&in, m)
-		if err != nil {
+		if err := m.Decode(in.body); err != nil {
 			r.logger.Warn("message dropped", "from", in.from, "error", err)
 			continue
 		}
@@ -30,9 +26,7 @@ func (r *replica) receive() {
 		r.set.beginAppend(bytes)
 		r.keepToRoom(in.from, m)
 		r.source = in.buffer
-		if r.chain.Receive(in.from, m); !whole {
-			r.chain.LinkReset(in.from)
-		}
+		r.chain.Receive(in.from, m)
 		r.set.endAppend(bytes)
 		clear(m.Payloads)
 		in.buffer.Release()

@@ -82,7 +82,6 @@ type shardCopy struct {
 	// endSnapshot is set while a snapshot is on its way, or staged.
 	endSnapshot context.CancelFunc
 	kept        ring.Queue[keptPayload]
-	parcels     parcels
 	sending     encoder[*chain.Message]
 	erase       bool // the chain has ordered it
 }

@@ -102,7 +102,6 @@ type Set struct {
 	// passedOverdrafts counts those that stuck heads have passed on. See probe.
 	passedOverdrafts atomic.Uint64
 
-	oldClients  oldClients
 	tender      tender
 	turnedAway  TurnedAway
 	commitTimes prometheus.Histogram

@@ -54,7 +54,7 @@ func (r *replica) noteAwaited(call *store.Call) {
 	const part = 1.0 / 16
 	// A share that only decayed would become a subnormal number, with which processors are slow.
 	r.awaited = max(r.awaited*(1-part), 1e-6)
-	if !call.Origin.(*client).isOld && wire.IsAwaited(call.Deadline-call.Arrived) {
+	if wire.IsAwaited(call.Deadline - call.Arrived) {
 		r.awaited += part
 	}
 }
@@ -104,7 +104,6 @@ func (r *replica) step(now time.Time, budget int) (more bool) {
 
 func (r *replica) advance() {
 	r.takeLosses()
-	r.dropParcels()
 	if r.store != nil && (r.inbox.storeNews.Swap(false) || r.batch.unusual() || r.flushDue()) {
 		r.pollStore()
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -18,25 +17,13 @@ import (
 	"example.com/catena/internal/storage/store"
 )
 
-// oldClients returns the hosts of the clients that cannot follow a move, sorted.
-func oldClients(view *admin.Overview) []string {
-	hosts := map[string]int{}
-	for _, a := range view.Activity {
-		maps.Copy(hosts, a.OldClients)
-	}
-	return slices.Sorted(maps.Keys(hosts))
-}
-
 // mayMove returns what speaks against a further move.
 func (c *Command) mayMove(ctx context.Context, view *admin.Overview) error {
 	if err := c.checkUnrestricted(ctx, view); err != nil {
 		return err
 	}
-	switch hosts := oldClients(view); {
-	case view.Status.WithAccess(cluster.Surveying) > 0:
+	if view.Status.WithAccess(cluster.Surveying) > 0 {
 		return errors.New("a shard that may have lost entries is comparing its ranges with the others'")
-	case len(hosts) > 0:
-		return fmt.Errorf("the Go client of release 0.5.0 cannot follow a partition to another shard; upgrade or stop those on %s", admin.Some(hosts))
 	}
 	return nil
 }

@@ -110,7 +110,7 @@ func (c *Command) begin(ctx context.Context) error {
 	if view.Status.Shards[0].Epoch == 0 {
 		return cluster.ErrNotPlaced
 	}
-	return view.Status.Level.Allows("moving ranges", release.Level1)
+	return view.Status.Level.Allows("moving ranges", release.Lowest)
 }
 
 // Run moves ranges until the heads show that the goal is met, and returns what they own then. If

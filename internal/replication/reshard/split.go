@@ -10,7 +10,6 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/admin/partitions"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/sleep"
 )
 
@@ -54,9 +53,8 @@ type Splitter struct {
 	InCharge func() bool
 	Logger   *slog.Logger
 
-	// restsUntil is by shard, and allRestUntil for all.
-	restsUntil   map[cluster.ShardID]time.Time
-	allRestUntil time.Time
+	// restsUntil is by shard.
+	restsUntil map[cluster.ShardID]time.Time
 }
 
 // Run returns when ctx ends.
@@ -82,16 +80,8 @@ func (s *Splitter) Run(ctx context.Context) {
 // choose returns the largest shard above the limit, if the cluster is calm enough for a split.
 func (s *Splitter) choose(view *admin.Overview, now time.Time) (largest cluster.ShardID, found bool) {
 	status := view.Status
-	if len(oldClients(view)) > 0 {
-		s.allRestUntil = now.Add(rest)
-	}
-	if now.Before(s.allRestUntil) || !status.Whole || status.Level < release.Level1 || status.WithAccess(cluster.Unrestricted) < len(status.Shards) {
+	if !status.Whole || status.WithAccess(cluster.Unrestricted) < len(status.Shards) {
 		return 0, false
-	}
-	for _, a := range view.Activity {
-		if a.HadOldClient {
-			return 0, false
-		}
 	}
 	most := s.Limit
 	for i := range status.Shards {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
@@ -22,8 +21,6 @@ type Call struct {
 	Arrived, Deadline time.Duration
 	// Request is an encoded wire.Request, not yet checked. A parked call has its own copy, until its reply.
 	Request []byte
-	// FromOldClient says that a read's reply must have no deadlines.
-	FromOldClient bool
 
 	// fetch is set once the call has been parked.
 	fetch *fetch
@@ -44,8 +41,6 @@ type Call struct {
 	// They are set once, so that keys which fall due meanwhile cannot keep it from ending.
 	overdue wire.Deadline
 	since   wire.Version
-	// firstHidden is the earliest deadline in the ranges of an old client's read.
-	firstHidden wire.Deadline
 }
 
 // Resumed reports whether the call has come from Warmed.
@@ -179,11 +174,6 @@ func (s *Shard) parse(w *scratch, r *request, call *Call, read bool, shards int)
 		return err
 	}
 	r.ops = w.ops[first:]
-	if state.level == release.Level0 && s.env.level != nil && s.env.level() == release.Level0 {
-		if err := r.checkLevel0(); err != nil {
-			return err
-		}
-	}
 	w.splitHome(r)
 	if err := s.checkOwner(state, r.Partition); err != nil {
 		return err
@@ -304,7 +294,7 @@ func (s *Shard) Read(calls []Call, reply func(*Call, []byte)) (used, work int) {
 		if err := s.checkHolds(w, r); err != nil {
 			return err
 		}
-		w.reply, err = w.executor.Read(w.reply[:0], stateFor(&w.view), r.ops[:r.guards], r.ops[r.guards:], s.applied.version)
+		w.reply, err = w.executor.Read(w.reply[:0], &w.view, r.ops[:r.guards], r.ops[r.guards:], s.applied.version)
 		return err
 	}
 	return s.serve(w, calls, true, run, func() bool { return false }, reply)

@@ -115,8 +115,6 @@ type asks struct {
 	freeze bool
 	// keep is the name of a cut.
 	keep string
-	// expired says that keys have.
-	expired bool
 }
 
 // LevelOf returns the level that an entry was written at.

@@ -13,7 +13,6 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/cores"
 	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/spares"
 	"example.com/catena/internal/storage/store/arena"
@@ -49,8 +48,6 @@ type Options struct {
 	Scheduler *background.Scheduler
 	// CopyRate is the bytes a second at which nodes send snapshots when nothing else needs them.
 	CopyRate int64
-	// Level returns the level in force, as far as the node has heard. If it is nil, that is the highest.
-	Level func() release.Level
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -70,7 +67,6 @@ type Env struct {
 	drafts  func(cluster.ShardID, cluster.Seq) ([]packs.Draft, func())
 
 	awaitRestore atomic.Bool
-	level        func() release.Level
 
 	ledger     *ledger.Ledger
 	pool       *arena.Pool
@@ -120,7 +116,7 @@ func NewEnv(o Options) (*Env, error) {
 	if o.Drafts == nil {
 		o.Drafts = func(cluster.ShardID, cluster.Seq) ([]packs.Draft, func()) { return nil, func() {} }
 	}
-	e := &Env{slice: sliceWork, fs: o.FS, ledger: o.Ledger, drafts: o.Drafts, level: o.Level, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 24}
+	e := &Env{slice: sliceWork, fs: o.FS, ledger: o.Ledger, drafts: o.Drafts, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 24}
 	e.intake.flushAfter = o.FlushAfter
 	e.memory.limit, e.memory.ledger = min(o.Memory/8*5, arena.MaxBytes), o.Ledger
 	var err error

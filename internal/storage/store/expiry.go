@@ -56,7 +56,6 @@ func (e *Expiry) decode(body *wire.Decoder) {
 
 func (e *Expiry) apply(r *entryReader) {
 	partition := rows.NewPartition(e.Partition)
-	r.expired = true
 	for _, key := range e.Keys {
 		r.changes = append(r.changes, change{partition.Key(rows.Data, key), wire.Value{Version: r.version}})
 	}

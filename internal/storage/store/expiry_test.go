@@ -7,14 +7,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/txn/plain"
@@ -335,38 +333,6 @@ func TestAKeyExpiresOnceItsShardOwnsIt(t *testing.T) {
 	}
 	if r.sweepAll(); len(r.keys()) != 0 {
 		t.Error("the key has stayed")
-	}
-}
-
-func TestAnOldClientSeesNoDeadline(t *testing.T) {
-	r := expiringReplica(t)
-	r.write(putFor("k", time.Second))
-	want := r.keys()
-	want["k"] = wire.Value{Kind: wire.Bytes, Version: want["k"].Version, Bytes: []byte("v")}
-	read := readOf(wire.Op{Code: wire.OpGet, Key: []byte("k")}, wire.Op{Code: wire.OpScan})
-	r.executeAll([]Call{{Request: read.Append(nil), FromOldClient: true}}, func(_ *Call, reply []byte) {
-		if !bytes.Equal(reply, want.Read(read, r.applied.version)) {
-			t.Errorf("the reply is %q", reply)
-		}
-	})
-}
-
-func TestDeadlinesWaitForTheirLevel(t *testing.T) {
-	r := expiringReplica(t)
-	r.clock.Level = release.Level0
-	r.env.level = func() release.Level { return r.clock.Level }
-	if o := r.write(putFor("k", time.Second)); !strings.Contains(o.Message, "catena upgrade") {
-		t.Errorf("a put got %+v", o)
-	}
-	r.env.level = func() release.Level { return release.Level1 }
-	if o := r.write(put("k", nil), wire.Op{Code: wire.OpExpireAt, Key: []byte("k"), N: 5}); o.Status != wire.Retryable {
-		t.Errorf("a head whose node alone has heard of the level gives %+v", o)
-	}
-	row := Row{KeyRow, []byte("p"), []byte("k"), wire.Value{Kind: wire.Counter, Version: 1, Deadline: 5}}
-	load := &LoadRows{Rows: row.Append(nil)}
-	load.check(new(wire.Decoder))
-	if _, err := r.ExecuteRecord(load, r.now()); err == nil || !strings.Contains(err.Error(), "catena upgrade") {
-		t.Errorf("a restore got %v", err)
 	}
 }
 

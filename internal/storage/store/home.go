@@ -94,7 +94,7 @@ func (x *execution) runPart(state txn.State, r *request, version wire.Version) (
 // readPart leaves in x.reply what a read finds in the newest state. share is as txn.Executor.Share.
 func (x *execution) readPart(r *request, share int) (err error) {
 	x.executor.Share = share
-	x.reply, err = x.executor.Read(x.reply[:0], stateFor(&x.view), r.ops[:r.guards], r.ops[r.guards:], x.overlay.meta.version)
+	x.reply, err = x.executor.Read(x.reply[:0], &x.view, r.ops[:r.guards], r.ops[r.guards:], x.overlay.meta.version)
 	x.executor.Share = 0
 	return x.view.orSpoiled(err)
 }

@@ -144,16 +144,6 @@ func TestLevel1LeavesTheMarksThatRelease060Reads(t *testing.T) {
 	r.answersWith(wire.TooOld, "a call from before the erasure", first)
 }
 
-func TestAnIDIsNotEditedBeforeTheReplicaHasTheLevel(t *testing.T) {
-	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
-	r.clock.Level, r.env.level = release.Level0, func() release.Level { return release.Level1 }
-	request := namedAt(r, 0)
-	verdict := wire.Value{Kind: wire.Bytes, Bytes: appendVerdict(nil, request, new(r.outcome(request)))}
-	if o := r.outcome(&wire.Request{Kind: wire.KindForgetID, Partition: request.Partition, Name: request.Name, Verdict: &verdict}); o.Status != wire.Retryable {
-		t.Errorf("got %+v", o)
-	}
-}
-
 func TestAVerdictThatIsCutShortIsNotAdopted(t *testing.T) {
 	request := commitAt(startClock.Wall, 1, add("gold", 1))
 	for _, o := range []wire.Outcome{{Status: wire.Applied, Version: 1 << 40, Counters: []int64{1000, 5}}, {Status: wire.Refused, Reason: wire.ReasonCancelled}} {

@@ -26,9 +26,6 @@ var errSpoiled = errors.New("keys in the call's ranges have expired while it ran
 func (v *view) overdue() wire.Deadline {
 	s, call := v.shard, v.call
 	due := s.dueFor(!v.uncommitted)
-	if call.FromOldClient {
-		due = min(due, s.dueForOldClient())
-	}
 	bound := max(due-overdueAfter, nothingDue)
 	if call.overdue == 0 {
 		if call.overdue, call.since = bound, s.applied.version; v.uncommitted {

@@ -44,43 +44,6 @@ func queued(read *wire.Request) *wire.Request {
 	return read
 }
 
-func TestAnOldClientWaitsForTheSweep(t *testing.T) {
-	const keys = 4 * sweepPage
-	for _, op := range []wire.Op{{Code: wire.OpScan}, {Code: wire.OpGet, Key: keyNumber(keys - 1)}} {
-		r := withDeadlines(t, keys, func(int) bool { return false })
-		r.leftAfter(2 * time.Second)
-		read := readOf(op)
-		call := Call{Request: read.Append(nil), FromOldClient: true}
-		// It must not wait while nothing expires.
-		r.expiries.lastAt = time.Time{}
-		r.executeAll([]Call{call}, func(*Call, []byte) {})
-		if r.write(wire.Op{Code: wire.OpAbsent, Key: keyNumber(0)}); r.expiries.lastAt.IsZero() {
-			t.Fatal("an expiry is not noted")
-		}
-		r.expiries.lastAt = time.Now().Add(time.Hour)
-		calls := []Call{call}
-		for range 3 {
-			r.Read(calls, func(*Call, []byte) { t.Fatalf("%+v does not wait", op) })
-			for calls = nil; len(calls) == 0; calls = r.Warmed() {
-				time.Sleep(time.Millisecond)
-			}
-		}
-		if a := r.Arrears(); a.Swept >= a.Overdue {
-			t.Errorf("before the sweep the arrears are %+v", a)
-		}
-		r.expiries.sweep = nil
-		r.sweepAll()
-		r.executeAll(calls, func(_ *Call, got []byte) {
-			if !bytes.Equal(got, plain.Partition{}.Read(read, r.applied.version)) {
-				t.Errorf("after the sweep %+v gets %q", op, got)
-			}
-		})
-		if a := r.Arrears(); a.Swept < a.Overdue {
-			t.Errorf("after the sweep the arrears are %+v", a)
-		}
-	}
-}
-
 func TestNoRangeShowsAnOverdueKey(t *testing.T) {
 	for seed := range testsize.Of(uint64(16)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -144,18 +107,6 @@ func TestARememberedGuardFailsOnceAKeyIsOverdue(t *testing.T) {
 	guard.Digest = left.Digest(nil, nil)
 	if o := r.write(guard, put("x", nil)); o.Status != wire.Applied {
 		t.Errorf("with the digest of the keys that are left, it gets %+v", o)
-	}
-}
-
-func TestTheDigestOfAnOldClientsGuardHasItsDeadline(t *testing.T) {
-	r := withDeadlines(t, 2*leastWatchedKeys, func(i int) bool { return i != 150 })
-	guard := r.guardOf(nil, nil)
-	if r.besideAs(Call{FromOldClient: true}, guardedRead(guard)); r.digests.count != 1 {
-		t.Fatalf("%d digests are remembered", r.digests.count)
-	}
-	r.leftAfter(2 * time.Second)
-	if o := r.outcome(guardedRead(guard)); o.Reason != wire.ReasonHeld {
-		t.Errorf("a member answers %+v", o)
 	}
 }
 

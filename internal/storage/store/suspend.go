@@ -15,7 +15,7 @@ var (
 // isPassing reports whether a later run of the call will get further.
 func isPassing(err error) bool {
 	return errors.Is(err, errCold) || errors.Is(err, errPaused) || errors.Is(err, errLatched) || errors.Is(err, errInTheWay) || errors.Is(err, errNoMemory) ||
-		errors.Is(err, errWaits) || errors.Is(err, errUnswept)
+		errors.Is(err, errWaits)
 }
 
 // suspend parks a call whose run has ended with a passing error.
@@ -30,10 +30,6 @@ func (s *Shard) suspend(w *scratch, call *Call, r *request, why error) error {
 	}
 	if errors.Is(why, errWaits) {
 		s.sleep(call)
-		return nil
-	}
-	if errors.Is(why, errUnswept) {
-		s.awaitSweep(call, r)
 		return nil
 	}
 	v, cold := &w.view, errors.Is(why, errCold)

@@ -33,8 +33,6 @@ type expiries struct {
 	swept wire.Deadline
 	// present is from SeeTime.
 	present wire.Deadline
-	// lastAt is when an Expiry was last applied, or a new head may have begun its sweep.
-	lastAt time.Time
 	// sweep is set on a head, once anything has been due.
 	sweep *sweep
 }
