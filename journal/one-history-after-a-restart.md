@@ -31,6 +31,8 @@ The rule counts witnesses, and not absent nodes. "All but one" would let one nod
 - **Look at the range tables in sealed replicas' reports.** They cover only what the database has absorbed, and a recent move is only in the log. Not built.
 - **A digest of the map's ranges and spells in each folder.** Chosen. A spell is published before any range changes hands, and the node stores the digest at once. The other facts in that file are stored every 500 ms, which is longer than a small move. A digest cannot tell newer from older, so a difference causes a survey and no halt. Any node can be the witness, not only the target's.
 
+A model tester broke the first version: a node stored the old service's layout from its first map, so a second restart erased the only evidence. A run now stores a layout only from inside an open chain, and by then the service has recorded the doubt for every shard that restarted.
+
 `doubtFormerOwners` was to go, and stays: it still closes a source if the witnesses had all missed the move.
 
 ## A word names a history

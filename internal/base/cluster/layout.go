@@ -21,10 +21,13 @@ func (l Layout) With(c *Config) Layout {
 	return l
 }
 
-// Layout returns that of all the shards.
-func (m *Map) Layout() (l Layout) {
+// LayoutFor returns that of all the shards, for a run to store in place of what its folder had.
+//
+// It is not trusted until the run is in an open chain. A service on older folders publishes
+// its map at once, but opens no chain for a new run before it has compared the folder's layout.
+func (m *Map) LayoutFor(run Peer) (l Layout, trusted bool) {
 	for _, c := range m.Shards {
-		l = l.With(c)
+		l, trusted = l.With(c), trusted || c.Open && c.Index(run) >= 0
 	}
-	return l
+	return l, trusted
 }

@@ -35,9 +35,11 @@ func (w *world) checkRacks(s *shard, c *cluster.Config) {
 }
 
 // rememberMap is left out of drills, whose service never loses its state.
-func (d *disk) rememberMap(m *cluster.Map) {
+func (d *disk) rememberMap(m *cluster.Map, run cluster.Peer) {
 	d.racks, d.count = cluster.CountRacks(maps.Values(m.Nodes), d.racks), m.Count()
-	d.layout = m.Layout()
+	if layout, trusted := m.LayoutFor(run); trusted {
+		d.layout = layout
+	}
 	d.removals, _ = d.removals.After(m)
 }
 

@@ -391,7 +391,7 @@ func (p *process) pushMap() {
 		p.after(p.node.deaf.remaining(p.now)+p.around(p.hop), func() {
 			s.pushing = false
 			if p.learn(delta, binding) {
-				if p.node.disk.rememberMap(wholeMap); whole {
+				if p.node.disk.rememberMap(wholeMap, p.peer); whole {
 					p.version = max(p.version, delta.Version)
 				}
 			}

@@ -51,8 +51,8 @@ func (a *Agent) rememberLayout(ctx context.Context) {
 			return
 		case <-a.layoutDue:
 		}
-		layout := a.Map().Layout()
-		if layout == a.options.Memory.Layout() {
+		layout, trusted := a.Map().LayoutFor(a.options.Registration.Peer)
+		if !trusted || layout == a.options.Memory.Layout() {
 			continue
 		}
 		if err := a.options.Memory.StoreLayout(layout); err != nil {

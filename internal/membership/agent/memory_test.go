@@ -41,7 +41,7 @@ func TestANodeStoresEachLayoutAndRegistersWithTheOneFromBeforeItsRun(t *testing.
 	p.Agent = New(options)
 	p.run(t)
 
-	moving := &cluster.Config{Epoch: 3, Open: true, Count: 1, Spell: 1, SpellIn: 3}
+	moving := &cluster.Config{Epoch: 3, Open: true, Count: 1, Spell: 1, SpellIn: 3, Members: []cluster.Member{{Peer: options.Registration.Peer}}}
 	if err := p.updated(&feed.Update{Delta: cluster.Delta{Cluster: b.Cluster, Version: 3, Settings: b.Settings, Shards: []*cluster.Config{moving}}}); err != nil {
 		t.Fatal(err)
 	}

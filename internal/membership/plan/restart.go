@@ -38,7 +38,7 @@ func (p *Planner) reviewRestart() {
 		}
 	}
 	p.restart.disputed = slices.ContainsFunc(p.ring, func(n *node) bool { return len(n.Runs) > 1 && len(n.shards) > 0 && n.Layout != layout })
-	if len(before.unheard) > 0 && len(p.restart.unheard) == 0 {
+	if len(p.restart.unheard) == 0 && (len(before.unheard) > 0 || p.restart.disputed && !before.disputed) {
 		for _, s := range p.shards {
 			p.touch(s)
 		}
@@ -99,24 +99,21 @@ func (p *Planner) confirm(s *shard) {
 	if !s.record.Unconfirmed {
 		return
 	}
-	members, running := slices.Concat(s.record.Config.Members, s.record.LastOpen), 0
+	members, running, withDisks := slices.Concat(s.record.Config.Members, s.record.LastOpen), 0, 0
 	for _, m := range members {
-		switch n := p.node(m.Node); {
-		case n.session == 0 || !n.hasDisk(m.Run):
-			return
-		case n.Peer == m.Peer:
-			running++
+		if n := p.node(m.Node); n.session != 0 && n.hasDisk(m.Run) {
+			if withDisks++; n.Peer == m.Peer {
+				running++
+			}
 		}
 	}
-	switch {
-	case running > 0 && running == len(members):
+	resumes := running == 0 && s.record.lastOpen() != nil && len(p.restart.unheard) == 0
+	// This does not wait for the last member, since the disputing folder forgets its layout once any of its chains has opened.
+	if c := &s.record.Config; resumes && p.restart.disputed && c.Count > 0 && c.Doubt < c.Epoch {
+		p.edit(s, (*ShardRecord).doubtRanges)
+	}
+	if withDisks == len(members) && (resumes || running > 0 && running == len(members)) {
 		p.edit(s, func(r *ShardRecord) { r.Unconfirmed = false })
-	case running == 0 && s.record.lastOpen() != nil && len(p.restart.unheard) == 0:
-		p.edit(s, func(r *ShardRecord) {
-			if r.Unconfirmed = false; p.restart.disputed {
-				r.doubtRanges()
-			}
-		})
 	}
 }
 

@@ -86,3 +86,18 @@ func TestAResumedShardSurveysOnlyIfAFolderHasHadOtherRanges(t *testing.T) {
 		w.want(c.Open && (c.Doubt != 0) == (known.Shard == 1), "with %+v in a folder, the shard is %+v", known, c)
 	}
 }
+
+func TestADisputeOutlastsTheFolderThatShowedIt(t *testing.T) {
+	w, ours, theirs := twoChains(t)
+	w.config(0).Count, w.config(1).Count = 2, 2
+	ours[0].Layout = 7
+	w.cutPower(slices.Concat(ours, theirs[:2])...)
+	w.want(w.config(0).Open && !w.config(1).Open, "the whole chain alone should have opened")
+	w.kill(ours[0])
+	ours[0].Layout = 0
+	w.startAll(ours[0])
+	w.run(time.Second)
+	w.startAll(theirs[2])
+	w.await(time.Minute, "the other shard opens", func() bool { return w.config(1).Open })
+	w.want(w.config(1).Doubt != 0, "it has opened without a survey")
+}
