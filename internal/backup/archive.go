@@ -71,7 +71,8 @@ type entry struct {
 	Servers []string `json:"servers,omitempty"`
 	Heirs   []site   `json:"heirs,omitempty"`
 
-	hash uint64
+	// hash is that of the entry as stored.
+	hash uint64 `json:"-"`
 }
 
 // formatAt returns the least that an archive must have before it takes an entry of a level.
@@ -142,7 +143,7 @@ type place struct {
 	BlurFrom int64 `json:",omitzero"`
 
 	// behind says that more is to be had at once, and stuck that the last attempt has failed.
-	behind, stuck bool
+	behind, stuck bool `json:"-"`
 }
 
 // in returns the options for a folder of the target.
@@ -253,7 +254,7 @@ func (a *Archive) entry(ctx context.Context, number uint64) (*entry, error) {
 	e := &entry{hash: xxh3.Hash(file)}
 	encoded, err := entryUnpacker.DecodeAll(file, nil)
 	if err != nil || json.Unmarshal(encoded, e) != nil || e.Number != number || slices.ContainsFunc(e.Sections, section.isMalformed) {
-		return nil, lostEntry{final{fmt.Errorf("%s is damaged", target.Path(a.Target, entryFile(number)))}}
+		return nil, lostEntry{finalErr(fmt.Errorf("%s is damaged", target.Path(a.Target, entryFile(number))))}
 	}
 	return e, nil
 }
@@ -309,7 +310,7 @@ func (a *Archive) reach(ctx context.Context, base, from uint64, before int64) (e
 		end, err = a.entry(ctx, from)
 	}
 	if err == nil && end.Run > base {
-		return nil, false, final{fmt.Errorf("%s no longer belongs to the full backup before it", target.Path(a.Target, entryFile(from)))}
+		return nil, false, finalErr(fmt.Errorf("%s no longer belongs to the full backup before it", target.Path(a.Target, entryFile(from))))
 	} else if err != nil || end.Through >= before {
 		return end, false, err
 	}
@@ -346,17 +347,17 @@ func (a *Archive) baseOptions(number uint64) Options { return a.in(numbered(base
 
 // readBase refuses a backup whose entry was lost and written anew after its cut, since no replay would read that.
 func (a *Archive) readBase(ctx context.Context, number uint64) (base, error) {
-	r, err := beginReading(ctx, a.baseOptions(number))
+	m, err := a.baseOptions(number).fetchManifest(ctx)
 	if err != nil {
 		return base{}, err
 	}
 	e, err := a.entry(ctx, number)
 	if err != nil && !errors.As(err, new(lostEntry)) {
 		return base{}, err
-	} else if cut := int64(r.manifest.shardTime()); err == nil && slices.ContainsFunc(e.Places, func(p place) bool { return p.Time > cut }) {
-		return base{}, final{fmt.Errorf("the entries that followed %v are lost", r.Target)}
+	} else if cut := int64(m.shardTime()); err == nil && slices.ContainsFunc(e.Places, func(p place) bool { return p.Time > cut }) {
+		return base{}, finalErr(fmt.Errorf("the entries that followed %v are lost", a.baseOptions(number).Target))
 	}
-	return base{number, r.manifest}, nil
+	return base{number, m}, nil
 }
 
 // baseBefore returns the newest that is finished and has only records from before a time. Its manifest is nil if there is none.
@@ -367,7 +368,7 @@ func (a *Archive) baseBefore(ctx context.Context, before int64) (base, error) {
 		b, err := a.readBase(ctx, number)
 		switch {
 		case errors.Is(err, errNoManifest):
-		case errors.As(err, new(final)):
+		case wasMarkedFinal(err):
 			fmt.Fprintf(a.Progress, "passing over a full backup: %v\n", err)
 		case err != nil:
 			return base{}, err

@@ -74,7 +74,7 @@ func (a *Archive) checkSame(ctx context.Context) (archiveInfo, error) {
 }
 
 func (a *Archive) errReplaced() error {
-	return final{fmt.Errorf("%v is no longer the archive that this command began with: it was removed, emptied or replaced", a.Target)}
+	return finalErr(fmt.Errorf("%v is no longer the archive that this command began with: it was removed, emptied or replaced", a.Target))
 }
 
 // storeInfo is checkSame, after which the file is sound and has at least this format.

@@ -55,7 +55,7 @@ func (f *follower) audit(ctx context.Context, check audit) error {
 		return nil
 	}
 	err := check(ctx, f.Archive, number, f.last.Load().Number)
-	if !errors.As(err, new(final)) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
+	if !wasMarkedFinal(err) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return err
 	}
 	// One that has a successor may just have been pruned.
@@ -143,7 +143,7 @@ func (s *stock) checkHas(ctx context.Context, file string, size int64) (err erro
 		s.folder = folder
 	}
 	if s.sizes[name] < size {
-		return final{fmt.Errorf("%s is missing, or cut short", target.Path(s.Target, file))}
+		return finalErr(fmt.Errorf("%s is missing, or cut short", target.Path(s.Target, file)))
 	}
 	return nil
 }

@@ -20,12 +20,11 @@ import (
 	"example.com/catena/internal/base/progress"
 )
 
-const (
-	// maxCuts is how often a backup starts before it gives up on nodes that lose their cuts.
-	maxCuts = 3
-	// maxPieceRows bounds the bytes of a piece before compression, and so the work that a failure undoes.
-	maxPieceRows = 128 << 20
-)
+// maxCuts is how often a backup starts before it gives up on nodes that lose their cuts.
+const maxCuts = 3
+
+// maxPieceRows bounds the bytes of a piece before compression, and so the work that a failure undoes.
+const maxPieceRows = 128 << 20
 
 // backup is one run of a backup.
 type backup struct {
@@ -193,7 +192,7 @@ func (b *backup) copyShard(ctx context.Context, holders *holders, shard cluster.
 			return err
 		})
 		if err != nil && ctx.Err() == nil && !isFinal(err) && !holders.reachable(shard) && b.newest().Shards[shard].Available {
-			return lostError{errNoHolder}
+			return lostErr(errNoHolder)
 		} else if err != nil {
 			return err
 		}

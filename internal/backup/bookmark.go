@@ -37,7 +37,7 @@ func (b bookmark) stored() uint64 { return uint64(b.seal)<<32 | b.next }
 func (e *entry) seal() uint32 { return max(uint32(e.hash), 1) }
 
 func errRewritten(before int64) error {
-	return final{fmt.Errorf("the archive has lost the entry from which the cluster has the changes up to %s, and has another in its place; only a new cluster can be brought past that time", lastInstant(before))}
+	return finalErr(fmt.Errorf("the archive has lost the entry from which the cluster has the changes up to %s, and has another in its place; only a new cluster can be brought past that time", lastInstant(before)))
 }
 
 // endUnsealed sees to it that no count without a seal is applied to the archive, which may have the records in
@@ -66,7 +66,7 @@ func (r *replay) endUnsealed(ctx context.Context, shards []cluster.ShardID, from
 		if now, err := r.take(ctx, shards[i], nil); err != nil || now.Replayed.ReplayPoint != at {
 			return cmp.Or(err, errMoved)
 		}
-		return final{fmt.Errorf("shard %d was left amid some changes, as by the command of release 0.6.0, and nothing shows that the archive still has them in that order; take a new cluster", shards[i])}
+		return finalErr(fmt.Errorf("shard %d was left amid some changes, as by the command of release 0.6.0, and nothing shows that the archive still has them in that order; take a new cluster", shards[i]))
 	})
 	return ended.Load(), err
 }
@@ -144,7 +144,7 @@ func (r *replay) proveUnsealed(ctx context.Context) error {
 	after, replayed := numbers[i], period{before: lead.To}
 	if b, err := r.archive.readBase(ctx, r.base.number); err == nil {
 		replayed = b.upTo(lead.To)
-	} else if !errors.As(err, new(final)) {
+	} else if !wasMarkedFinal(err) {
 		return err
 	}
 	last, err := r.archive.lastNumber(ctx)
@@ -158,7 +158,7 @@ func (r *replay) proveUnsealed(ctx context.Context) error {
 func (a *Archive) proveRemains(ctx context.Context, after, last uint64, replayed period) error {
 	var p proof
 	unlessLost := func(err error) error {
-		if errors.As(err, new(final)) || errors.Is(err, fs.ErrNotExist) {
+		if wasMarkedFinal(err) || errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
 		return err

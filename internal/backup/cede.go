@@ -33,7 +33,7 @@ func (c rival) cede(ctx context.Context, notes io.Writer) error {
 		if err := c.switchShard(ctx, client, shard, store.Cede, &now); err != nil {
 			return err
 		} else if !now.Ceded || now.Switches != seen.Switches+1 {
-			return final{errors.New("it has been thawed or frozen anew since this command looked")}
+			return finalErr(errors.New("it has been thawed or frozen anew since this command looked"))
 		}
 		return nil
 	})
@@ -70,7 +70,7 @@ func (c *Cluster) cedeAfter(ctx context.Context, closed int64) error {
 			var now restoreAnswer
 			err := c.post(ctx, client, shard, nil, &now)
 			if err == nil && !now.Ceded && isTakenBack(now.Origin) {
-				return final{errTakenBack}
+				return finalErr(errTakenBack)
 			} else if err == nil && !now.Ceded {
 				err = c.switchShard(ctx, client, shard, store.Cede, &now)
 			}

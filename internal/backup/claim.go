@@ -51,7 +51,7 @@ func (c *claim) decide(ctx context.Context, cut string, f fate) error {
 	return err
 }
 
-var errOtherFate = final{errors.New("another command has taken the backup over")}
+var errOtherFate = finalErr(errors.New("another command has taken the backup over"))
 
 func saveEvery(file []byte) time.Duration {
 	return max(savePause, time.Duration(len(file))*time.Second/savePace)
@@ -148,7 +148,7 @@ func (c *claim) checkOwner(ctx context.Context) error {
 		return err
 	}
 	if d, ok := decodeDraft(file); !ok || d.Owner != c.owner {
-		return final{fmt.Errorf("%v was removed or emptied during the backup, or another command has taken it over", c.Target)}
+		return finalErr(fmt.Errorf("%v was removed or emptied during the backup, or another command has taken it over", c.Target))
 	}
 	return nil
 }

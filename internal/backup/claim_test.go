@@ -1,7 +1,11 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
 	"io"
 	"testing"
 
@@ -51,9 +55,14 @@ func TestABackupThatWasTakenOverDeletesNothingOfItsSuccessors(t *testing.T) {
 
 // TakeOver leaves the draft as a successor does that is interrupted.
 func TakeOver(t *testing.T, dir string) {
-	file, err := target.Read(t.Context(), target.Folder(dir), claimFile)
+	const name = "unfinished"
+	file, err := target.Read(t.Context(), target.Folder(dir), name)
 	succeed(t, err)
-	d, _ := decodeDraft(file)
-	d.Owner = ""
-	succeed(t, target.Folder(dir).Put(t.Context(), claimFile, d.encode()))
+	_, encoded, _ := bytes.Cut(file, []byte("\n"))
+	var fields map[string]json.RawMessage
+	succeed(t, json.Unmarshal(encoded, &fields))
+	delete(fields, "owner")
+	encoded, err = json.Marshal(fields)
+	succeed(t, err)
+	succeed(t, target.Folder(dir).Put(t.Context(), name, fmt.Appendf(nil, "%x\n%s", sha256.Sum256(encoded), encoded)))
 }

@@ -133,5 +133,5 @@ func (a *Archive) checkOpen(e *entry) error {
 	if len(e.Heirs) == 0 {
 		return nil
 	}
-	return final{closedError{a, e}}
+	return finalErr(closedError{a, e})
 }

@@ -21,15 +21,17 @@ import (
 )
 
 const (
-	// callTimeout is how long a head may take over one entry before another is looked for.
-	callTimeout = 10 * time.Second
 	// lookAgain is how often a call that waits asks whether its head has been replaced.
 	lookAgain = time.Second
 	// statusLife is how long a status serves those who ask for a new one.
 	statusLife = 50 * time.Millisecond
-	// shardsAtOnce bounds the small calls in progress.
-	shardsAtOnce = 32
 )
+
+// shardsAtOnce bounds the small calls in progress.
+const shardsAtOnce = 32
+
+// callTimeout is how long a head may take over one entry before another is looked for.
+const callTimeout = 10 * time.Second
 
 // Cluster is a command's way to the heads of one cluster. It is safe for concurrent use.
 type Cluster struct {

@@ -37,8 +37,8 @@ type Cut struct {
 	keep string
 }
 
-// Part is one shard of a cut.
-type Part struct {
+// partInfo is what a head says of its shard at a cut.
+type partInfo struct {
 	Shard cluster.ShardID `json:"-"`
 	store.Summary
 	speaks
@@ -52,7 +52,12 @@ type Part struct {
 	Switches uint64 `json:"switches,omitzero"`
 	// PendingSize is that of the shard's holds and decisions, which follow the part as kindBlock.
 	PendingSize int `json:"pending_size,omitzero"`
-	pending     []byte
+}
+
+// Part is one shard of a cut.
+type Part struct {
+	partInfo
+	pending []byte
 
 	stream *stream
 	// left reports whether the node that keeps the part is no longer in the shard's chain.
@@ -63,6 +68,9 @@ type Part struct {
 
 // lostError says that no node can hand a part over. Only a new cut can make up for that.
 type lostError struct{ error }
+
+// lostErr returns a LostError with that cause.
+func lostErr(cause error) error { return lostError{cause} }
 
 // Cut takes a cut of the shards, whatever they own.
 func (c *Cluster) Cut(ctx context.Context, shards []cluster.ShardID) (*Cut, error) {
@@ -107,7 +115,7 @@ func (c *Cluster) dial(ctx context.Context, cut *Cut, shards []cluster.ShardID, 
 		if err != nil {
 			return fmt.Errorf("shard %d: %w", shards[i], err)
 		}
-		cut.Parts[i] = &Part{Shard: shards[i], cut: cut, stream: newStream(conn, shards[i]), left: func(ctx context.Context) bool {
+		cut.Parts[i] = &Part{partInfo: partInfo{Shard: shards[i]}, cut: cut, stream: newStream(conn, shards[i]), left: func(ctx context.Context) bool {
 			return c.hasLeft(ctx, shards[i], address)
 		}}
 		return nil
@@ -171,7 +179,7 @@ func (c *Cut) CheckWhole() error {
 	return nil
 }
 
-func (p *Part) checkWhole() error {
+func (p *partInfo) checkWhole() error {
 	switch {
 	case p.Access == cluster.Restoring:
 		return fmt.Errorf("shard %d is in the middle of a restore, which must be finished first", p.Shard)
@@ -231,7 +239,7 @@ func (p *Part) Scan(ctx context.Context, wanted store.Selection, take func(block
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		return lostError{fmt.Errorf("the copy of shard %d from %v failed: %w", p.Shard, st.RemoteAddr(), err)}
+		return lostErr(fmt.Errorf("the copy of shard %d from %v failed: %w", p.Shard, st.RemoteAddr(), err))
 	}
 	request, _ := json.Marshal(scanRequest{wanted, speaks{format}}) // it holds only a flag, bytes and a number
 	if err := errors.Join(st.SetDeadline(time.Now().Add(scanTimeout)), st.send(kindScan, request)); err != nil {

@@ -19,7 +19,7 @@ func TestAScanThatNobodyReadsFreesTheOtherParts(t *testing.T) {
 		var heads []*stream
 		for range 2 {
 			ours, theirs := net.Pipe()
-			cut.Parts = append(cut.Parts, &Part{speaks: speaks{format}, cut: cut, stream: newStream(ours, 0), left: func(context.Context) bool { return false }})
+			cut.Parts = append(cut.Parts, &Part{partInfo: partInfo{speaks: speaks{format}}, cut: cut, stream: newStream(ours, 0), left: func(context.Context) bool { return false }})
 			heads = append(heads, newStream(theirs, 0))
 		}
 		ctx, cancel := context.WithCancel(t.Context())

@@ -139,8 +139,9 @@ func (c *Cluster) setFeedOfKnown(ctx context.Context, to changes.Settings, commo
 		var next changes.Settings
 		if to == next && len(now.Archives) > 0 {
 			first := now.Archives[0]
-			return final{fmt.Errorf("%v lacks any changes after %s, and would get a gap; to give them up, stop its `catena backup --follow`, and run `%s`",
-				first.Archive, lastInstant(first.Time), first.Archive.ReleaseCommand())}
+			return finalErr(fmt.Errorf("%v lacks any changes after %s, and would get a gap; to give them up, stop its `catena backup --follow`, and run `%s`",
+				first.Archive, lastInstant(first.Time), first.Archive.ReleaseCommand()))
+
 		} else if to != next {
 			if !now.On() {
 				var err error

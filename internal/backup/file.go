@@ -128,9 +128,9 @@ func (p *Piece) read(ctx context.Context, path string, open opener, total *atomi
 	case err != nil:
 		return err
 	case sum.size != p.Size:
-		return final{fmt.Errorf("%s is damaged: it has %d bytes, and should have %d", path, sum.size, p.Size)}
+		return finalErr(fmt.Errorf("%s is damaged: it has %d bytes, and should have %d", path, sum.size, p.Size))
 	case sum.String() != p.SHA256:
-		return final{fmt.Errorf("%s is damaged: its checksum does not match", path)}
+		return finalErr(fmt.Errorf("%s is damaged: its checksum does not match", path))
 	}
 	return nil
 }

@@ -142,7 +142,7 @@ func (f *follower) newArchive(ctx context.Context, o Options) (*Archive, error) 
 	return a, o.create(ctx, archiveFile, a.encode())
 }
 
-var errFeedOff = final{errors.New("an archive needs the change feed; turn it on with `catena feed --keep 4h`")}
+var errFeedOff = finalErr(errors.New("an archive needs the change feed; turn it on with `catena feed --keep 4h`"))
 
 var errFeedLost = errors.New("has lost its change feed with its data")
 

@@ -134,7 +134,7 @@ func (c *Cluster) switchKnown(ctx context.Context, kind store.SwitchKind, takeBa
 		if access[shard] = now.Access(c.Settings.Closes(shard)); kind == store.Thaw && access[shard].LacksRestore() {
 			return nil
 		} else if now.Ceded && kind != store.Freeze {
-			return final{errCeded}
+			return finalErr(errCeded)
 		}
 		if err := c.switchShard(ctx, client, shard, kind, &now); err != nil {
 			return err
@@ -165,7 +165,7 @@ func (c *Cluster) checkSwitched(ctx context.Context, kind store.SwitchKind, befo
 		var now restoreAnswer
 		err := c.post(ctx, client, shard, nil, &now)
 		if err == nil && now.Frozen != (kind == store.Freeze) {
-			return final{errors.New("another freeze or thaw has undone this one")}
+			return finalErr(errors.New("another freeze or thaw has undone this one"))
 		}
 		return err
 	})

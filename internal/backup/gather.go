@@ -17,14 +17,14 @@ import (
 	"example.com/catena/internal/storage/store/feed"
 )
 
-const (
-	// confirmPatience is how long the other shards of a job wait for one that does not confirm its state.
-	confirmPatience = 500 * time.Millisecond
-	// changeOverhead is about what a change has beside its key and its value.
-	changeOverhead = 64
-	// maxSection is far above a full file with the largest transaction in it.
-	maxSection = 8 << 30
-)
+// confirmPatience is how long the other shards of a job wait for one that does not confirm its state.
+const confirmPatience = 500 * time.Millisecond
+
+// changeOverhead is about what a change has beside its key and its value.
+const changeOverhead = 64
+
+// maxSection is far above a full file with the largest transaction in it.
+const maxSection = 8 << 30
 
 // gatherJob is the making of a file of the records that follow some places in the node's own shards.
 type gatherJob struct {
@@ -58,7 +58,7 @@ type gathered struct {
 // placeRead is like a page that has all the pages of a job. Unless it is Behind, it has all that was committed before the job.
 type placeRead struct {
 	// level is that of its job.
-	level  release.Level
+	level  release.Level `json:"-"`
 	Status changes.Status
 	Next   []changes.Place
 	Time   int64
@@ -87,7 +87,7 @@ type gatherer struct {
 
 func (s *server) gather(st *stream, j *gatherJob) (gathered, error) {
 	if j.Archive != "" && !archiveIDs.Has(string(j.Archive)) {
-		return gathered{}, final{errors.New("the job has no proper ID of an archive")}
+		return gathered{}, finalErr(errors.New("the job has no proper ID of an archive"))
 	}
 	// A time ahead would silence the alert until it has come.
 	s.noteTime(&s.archived, min(j.Restorable, time.Now().UnixMilli()))
@@ -118,7 +118,7 @@ func (s *server) gather(st *stream, j *gatherJob) (gathered, error) {
 	return g.gathered, err
 }
 
-var errOldArchiver = final{errors.New("this command is too old to archive a cluster of level 2; upgrade the command, and run it again")}
+var errOldArchiver = finalErr(errors.New("this command is too old to archive a cluster of level 2; upgrade the command, and run it again"))
 
 // readPlace adds one section, if there are records. It stops where the range goes on in parts, or in another shard.
 func (g *gatherer) readPlace(p changes.Place) (placeRead, error) {

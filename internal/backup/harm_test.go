@@ -35,13 +35,13 @@ func AddChange(t *testing.T, dir, partition string, c changes.Change) {
 	for _, p := range e.Places {
 		record.Version = max(record.Version, p.Version+wire.Version(e.Number))
 	}
-	g := new(gatherer)
-	g.packer = newPacker(target.Link{}, &g.hash, blockSize)
-	g.addRecord(&record)
-	g.flush()
+	block := new(changes.Run).Append(nil, record.Version, record.Time, record.AppendBody(nil))
+	compressor, err := newCompressor(nil)
+	succeed(t, err)
+	content := compressor.EncodeAll(append(appendBlockHeader(nil, block), block...), nil)
 	file := numbered(numbered(changesFolder, 0), e.Number) + "-A.zst"
-	succeed(t, a.create(t.Context(), file, g.content))
-	e.Sections = []section{{File: file, Size: int64(len(g.content)), XXH3: xxh3.Hash(g.content), HashRange: cluster.AllHashes, Earliest: at, Latest: at}}
+	succeed(t, a.create(t.Context(), file, content))
+	e.Sections = []section{{File: file, Size: int64(len(content)), XXH3: xxh3.Hash(content), HashRange: cluster.AllHashes, Earliest: at, Latest: at}}
 	if e.Window, e.Through = last.Window, at+1; c.Omitted > 0 {
 		e.Blurs = append(e.Blurs, blur{at, at + 1})
 	}

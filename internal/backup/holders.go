@@ -13,12 +13,11 @@ import (
 	"example.com/catena/internal/base/sleep"
 )
 
-const (
-	// remindPace is how often a command reminds some node. Each is reminded at most once in lookAgain.
-	remindPace = 10 * time.Millisecond
-	// roundPatience is how long a command waits for all nodes at its start and its end. It can do without some.
-	roundPatience = 2 * time.Second
-)
+// remindPace is how often a command reminds some node. Each is reminded at most once in lookAgain.
+const remindPace = 10 * time.Millisecond
+
+// roundPatience is how long a command waits for all nodes at its start and its end. It can do without some.
+const roundPatience = 2 * time.Second
 
 var errNoHolder = errors.New("no node that answers has its part of the cut")
 
@@ -140,7 +139,7 @@ func (h *holders) choose(shard cluster.ShardID, copy string, failures map[*holde
 	able := slices.DeleteFunc(slices.Clone(h.nodes), func(n *holder) bool { return n.copies[shard] == "" })
 	if len(able) == 0 {
 		if !slices.ContainsFunc(h.nodes, func(n *holder) bool { return !n.answers }) {
-			return choice{}, final{lostError{errNoHolder}}
+			return choice{}, finalErr(lostErr(errNoHolder))
 		}
 		return choice{}, errNoHolder
 	}

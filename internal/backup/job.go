@@ -47,7 +47,7 @@ func (c *Cluster) runJob(ctx context.Context, address string, j *job, content *[
 		}
 	}
 	if err == nil && result.Final != "" {
-		err = final{errors.New(result.Final)}
+		err = finalErr(errors.New(result.Final))
 	}
 	if err != nil {
 		return result, fmt.Errorf("the node at %s: %w", address, err)
@@ -122,7 +122,7 @@ func (s *server) serveJob(w http.ResponseWriter, r *http.Request) {
 			return err
 		})
 	default:
-		err = final{errors.New("the job is of no known kind")}
+		err = finalErr(errors.New("the job is of no known kind"))
 	}
 	if err != nil && !isFinal(err) {
 		_ = errors.Join(st.SetWriteDeadline(time.Now().Add(callTimeout)), st.send(kindError, []byte(err.Error())))
@@ -137,7 +137,7 @@ func (s *server) serveJob(w http.ResponseWriter, r *http.Request) {
 func (s *server) read(ctx context.Context, j *readJob) (rowCounts, error) {
 	if j.Load != nil {
 		if j.Load.Owners.Founders < 1 || j.Load.Owners.Moved.Check() != nil || j.Load.BatchSize > maxBatch {
-			return nil, final{errors.New("the plan of the restore is malformed")}
+			return nil, finalErr(errors.New("the plan of the restore is malformed"))
 		}
 		lease := s.Replicas.Ledger.Backups.Lease()
 		if err := lease.Await(ctx, min(loadMemory, 4*j.Load.BatchSize*(len(j.Load.Seen)+2))); err != nil {

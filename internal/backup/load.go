@@ -87,7 +87,7 @@ func (p *loadPlan) load(ctx context.Context, path string, file io.Reader, want C
 		err = fmt.Errorf("it has %d records, and the manifest says %d", records, want.rows())
 	}
 	if err != nil {
-		err = final{fmt.Errorf("%s: %w", path, err)}
+		err = finalErr(fmt.Errorf("%s: %w", path, err))
 	}
 	return seen, cmp.Or(senders.Wait(), err)
 }
@@ -143,7 +143,7 @@ func (l *loader) send(ctx context.Context, target cluster.ShardID, b batch) erro
 	step := store.LoadRows{Backup: cmp.Or(l.Names[target], l.Backup), Source: l.Source, After: b.after, Rows: b.records}
 	origin, err := l.take(ctx, target, &step)
 	if loaded := origin.Loaded[l.Source]; err == nil && loaded < b.through {
-		return final{fmt.Errorf("shard %d has %d records from the backup's shard %d instead of %d; either it has lost some, or another restore is running", target, loaded, l.Source, b.through)}
+		return finalErr(fmt.Errorf("shard %d has %d records from the backup's shard %d instead of %d; either it has lost some, or another restore is running", target, loaded, l.Source, b.through))
 	}
 	return err
 }

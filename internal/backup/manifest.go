@@ -165,15 +165,15 @@ func ReadManifest(ctx context.Context, t target.Target) (*Manifest, error) {
 	encoded, err := target.Read(ctx, t, manifestFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		if names, err := t.List(ctx); err == nil && len(names) == 0 {
-			return nil, final{fmt.Errorf("there is no backup: %v is missing or empty, and so %w", t, errNoManifest)}
+			return nil, finalErr(fmt.Errorf("there is no backup: %v is missing or empty, and so %w", t, errNoManifest))
 		}
-		return nil, final{fmt.Errorf("%v %w, so it is not a backup, or one that was never finished", t, errNoManifest)}
+		return nil, finalErr(fmt.Errorf("%v %w, so it is not a backup, or one that was never finished", t, errNoManifest))
 	} else if err != nil {
 		return nil, err
 	}
 	m, err := decodeManifest(encoded)
 	if err != nil {
-		return nil, final{fmt.Errorf("%s %w", target.Path(t, manifestFile), err)}
+		return nil, finalErr(fmt.Errorf("%s %w", target.Path(t, manifestFile), err))
 	}
 	return m, nil
 }

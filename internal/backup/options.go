@@ -34,7 +34,7 @@ type Options struct {
 type notEmptyError struct{ error }
 
 func errNotEmpty(t target.Target) error {
-	return final{notEmptyError{fmt.Errorf("%v is not empty; a backup needs a folder of its own", t)}}
+	return finalErr(notEmptyError{fmt.Errorf("%v is not empty; a backup needs a folder of its own", t)})
 }
 
 func (o Options) list(ctx context.Context) (names map[string]int64, _ error) {
@@ -51,6 +51,15 @@ func (o Options) fetch(ctx context.Context, name string) (file []byte, _ error) 
 		return err
 	})
 	return file, err
+}
+
+// fetchManifest is ReadManifest with retries.
+func (o Options) fetchManifest(ctx context.Context) (m *Manifest, _ error) {
+	err := retry(ctx, o.Patience, func() (err error) {
+		m, err = ReadManifest(ctx, o.Target)
+		return err
+	})
+	return m, err
 }
 
 // create knows its own file, if an attempt that seemed to fail has stored it.

@@ -85,9 +85,9 @@ func (d *door) giveUp(ctx context.Context, check func(store.Lock) error) (ended 
 			ended = nil
 			return nil
 		} else if ended != nil && lock.Owner != ended.Owner {
-			return final{store.ErrOvertaken}
+			return finalErr(store.ErrOvertaken)
 		} else if err := check(lock); err != nil {
-			return final{err}
+			return finalErr(err)
 		}
 		ended = &lock
 		return d.postTo(ctx, shard, d.encode(&store.LockStep{Act: store.GiveUpLock, Lock: lock}, 0))

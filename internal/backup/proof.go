@@ -26,7 +26,7 @@ type proof struct {
 // takeEntry needs the entries in their order.
 func (p *proof) takeEntry(a *Archive, e *entry) error {
 	if p.last != 0 && e.Follows != p.last {
-		return final{fmt.Errorf("%s does not follow the entry before it", target.Path(a.Target, entryFile(e.Number)))}
+		return finalErr(fmt.Errorf("%s does not follow the entry before it", target.Path(a.Target, entryFile(e.Number))))
 	}
 	p.last = e.hash
 	return nil
@@ -73,8 +73,9 @@ func (p *proof) checkValues() error {
 	if count == 0 {
 		return nil
 	}
-	return final{fmt.Errorf("the archive lacks %d large values that the change feed had dropped, such as that of %q in %q; no time up to %s needs them, nor one after the next full backup",
-		count, key, partition, lastInstant(earliest))}
+	return finalErr(fmt.Errorf("the archive lacks %d large values that the change feed had dropped, such as that of %q in %q; no time up to %s needs them, nor one after the next full backup",
+		count, key, partition, lastInstant(earliest)))
+
 }
 
 // period is the records that lead from a whole state to a later one.

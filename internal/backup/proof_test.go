@@ -98,18 +98,18 @@ func TestARestoreAppliesNoCountToEntriesThatWereWrittenAnew(t *testing.T) {
 		old.awaitMetric("archive", at)
 	}
 	archiver.stop()
-	restore := []string{"restore", dir, "--at", stamp(at)}
+	restoreArgs := []string{"restore", dir, "--at", stamp(at)}
 	files := must(filepath.Glob(filepath.Join(dir, "changes", "*", "*")))
 	stopMidRound := func() *site {
 		s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 		last := files[len(files)-1]
 		check(t, os.Rename(last, last+"-away"))
-		s.refuses("is incomplete", restore...)
+		s.refuses("is incomplete", restoreArgs...)
 		check(t, os.Rename(last+"-away", last))
 		return s
 	}
 	resumed, s := stopMidRound(), stopMidRound()
-	resumed.run(restore...)
+	resumed.run(restoreArgs...)
 	resumed.restoresTo(old.records())
 
 	for _, entry := range entriesOf(dir)[sound:] {
@@ -118,9 +118,9 @@ func TestARestoreAppliesNoCountToEntriesThatWereWrittenAnew(t *testing.T) {
 	archiver = old.spawn("backup", "--follow", dir)
 	old.awaitMetric("archive", time.Now())
 	archiver.stop()
-	s.refuses("has another in its place", restore...)
+	s.refuses("has another in its place", restoreArgs...)
 	backup.Unseal(t, s.heads())
-	s.refuses("nothing shows that the archive still has them in that order", restore...)
+	s.refuses("nothing shows that the archive still has them in that order", restoreArgs...)
 }
 
 func TestAFullBackupNeedsNoEntryFromBeforeItsCut(t *testing.T) {

@@ -35,11 +35,8 @@ func Check(ctx context.Context, o Options) (*Manifest, error) {
 }
 
 func beginReading(ctx context.Context, o Options) (*reading, error) {
-	r := &reading{Options: o}
-	return r, retry(ctx, o.Patience, func() (err error) {
-		r.manifest, err = ReadManifest(ctx, o.Target)
-		return err
-	})
+	m, err := o.fetchManifest(ctx)
+	return &reading{Options: o, manifest: m}, err
 }
 
 // delegate needs a target that is shared.
@@ -127,7 +124,7 @@ func (r *reading) eachRow(ctx context.Context, piece Piece, read *atomic.Int64, 
 	return retry(ctx, r.Patience, func() error {
 		return piece.read(ctx, path, r.opener(piece), read, func(file io.Reader) error {
 			if err := readBlocks(file, func(block []byte) error { return Records(block, visit) }); err != nil {
-				return final{fmt.Errorf("%s: %w", path, err)}
+				return finalErr(fmt.Errorf("%s: %w", path, err))
 			}
 			return nil
 		})

@@ -68,23 +68,23 @@ func TestARefillTrustsNoStatusFromBeforeARecovery(t *testing.T) {
 
 func TestAShardThatGoesBackToBeforeItsOpeningSplitsNoCommit(t *testing.T) {
 	testcluster.Parallel(t)
-	restore, guest := amidToll(t, 2, func(home, guest cluster.ShardID) bool { return home != guest })
-	s, dir := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true}), restore[1]
-	backup.ReplayWithoutOpening(t, s.heads(), dir, must(time.Parse(time.RFC3339Nano, restore[3])))
+	restoreArgs, guest := amidToll(t, 2, func(home, guest cluster.ShardID) bool { return home != guest })
+	s, dir := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true}), restoreArgs[1]
+	backup.ReplayWithoutOpening(t, s.heads(), dir, must(time.Parse(time.RFC3339Nano, restoreArgs[3])))
 	goBack := s.snapshot(guest)
-	s.run(restore...)
+	s.run(restoreArgs...)
 	s.awaitSettled()
 	goBack()
-	s.run(restore...)
+	s.run(restoreArgs...)
 	s.awaitSettled()
 	checkExport(t, s.run("export"), true)
 }
 
 func TestTwoRefillsSplitNoCommitWhoseHomeHasMoved(t *testing.T) {
 	testcluster.Parallel(t)
-	restore, guest := amidToll(t, 3, func(home, _ cluster.ShardID) bool { return home == 2 })
+	restoreArgs, guest := amidToll(t, 3, func(home, _ cluster.ShardID) bool { return home == 2 })
 	s := start(t, launch.Settings{Nodes: 3, Replicas: 1, Shards: 3, AwaitRestore: true})
-	s.run(restore...)
+	s.run(restoreArgs...)
 	s.awaitSettled()
 	// That moves the home to shard 1.
 	s.run("reshard", "2")
@@ -93,7 +93,7 @@ func TestTwoRefillsSplitNoCommitWhoseHomeHasMoved(t *testing.T) {
 			return !slices.ContainsFunc(must(s.Status(t.Context())).Shards, func(s admin.Shard) bool { return s.Moving })
 		})
 		s.loseShard(shard)
-		s.run(restore...)
+		s.run(restoreArgs...)
 		s.awaitSettled()
 	}
 	checkExport(t, s.run("export", "--no-ids"), true)

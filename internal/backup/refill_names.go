@@ -82,7 +82,7 @@ func (r *restore) nameShards() error {
 	return nil
 }
 
-var errOtherBases = final{errors.New("the shards have begun to load different full backups; restore the archive into a new cluster")}
+var errOtherBases = finalErr(errors.New("the shards have begun to load different full backups; restore the archive into a new cluster"))
 
 // chooseBase settles on the full backup that shards have begun to load. If none has, it takes the aim's, or a later one if
 // that is pruned: a standby outlives its backup, and any other from before its time leads to the same states.

@@ -18,12 +18,11 @@ import (
 // So no shard is ever past a time that all can reach. A round's records and their order follow from its times
 // and its entries, so a count and a bookmark say where to resume, and a failure costs at most reading one round again.
 
-const (
-	// entriesInRound is the usual stride.
-	entriesInRound = 32
-	// sectionsInJob bounds the links of a job, as mostPieceLimit does its bytes.
-	sectionsInJob = 64
-)
+// sectionsInJob bounds the links of a job, as mostPieceLimit does its bytes.
+const sectionsInJob = 64
+
+// entriesInRound is the usual stride.
+const entriesInRound = 32
 
 // replay is one run of a restore from an archive.
 type replay struct {
@@ -45,7 +44,7 @@ type replay struct {
 	probed  time.Time
 }
 
-var errPromoted = final{errors.New("the standby is being promoted")}
+var errPromoted = finalErr(errors.New("the standby is being promoted"))
 
 // advance brings every shard to a time that is in no blur, and that the entries up to last have passed.
 func (r *replay) advance(ctx context.Context, before int64, last uint64) error {
@@ -142,7 +141,7 @@ func (r *replay) checkLevelOf(ctx context.Context, e *entry) error {
 		r.refresh(ctx)
 	}
 	if err := r.newest().Level.Allows("what this archive has from after its cluster's upgrade", e.Level); err != nil {
-		return final{err}
+		return finalErr(err)
 	}
 	return nil
 }

@@ -157,12 +157,12 @@ func (b *replayBatch) send(ctx context.Context, take stepper, next store.ReplayP
 }
 
 func errLostRecords(shard cluster.ShardID) error {
-	return final{fmt.Errorf("shard %d has lost records that were loaded into it", shard)}
+	return finalErr(fmt.Errorf("shard %d has lost records that were loaded into it", shard))
 }
 
 func (s *server) replay(ctx context.Context, j *replayJob) (replayed, error) {
 	if j.Founders < 1 || len(j.Links) != len(j.Sections) || slices.ContainsFunc(j.Sections, section.isMalformed) {
-		return replayed{}, final{errors.New("the plan of the replay is malformed")}
+		return replayed{}, finalErr(errors.New("the plan of the replay is malformed"))
 	}
 	lease := s.Replicas.Ledger.Backups.Lease()
 	if err := lease.Await(ctx, j.size()+min(8*j.size(), copiesOfStep*maxBatch)); err != nil {

@@ -304,7 +304,7 @@ func (r *restore) take(ctx context.Context, shard cluster.ShardID, step store.Re
 	case err != nil || origin.Stage == store.Empty:
 		return origin, err
 	case name == r.name && step != nil && origin.Stage == store.Restoring && origin.Backup != r.nameIn(shard):
-		return origin, final{fmt.Errorf("another command has begun to fill shard %d in another way", shard)}
+		return origin, finalErr(fmt.Errorf("another command has begun to fill shard %d in another way", shard))
 	case name == r.name:
 		return origin, nil
 	}
@@ -312,7 +312,7 @@ func (r *restore) take(ctx context.Context, shard cluster.ShardID, step store.Re
 	if origin.Stage == store.Restoring {
 		holds = "holds an unfinished restore of another backup"
 	}
-	return origin, final{takenError{fmt.Errorf("the cluster is not empty: shard %d %s; a restore needs a new cluster that no client has written to", shard, holds)}}
+	return origin, finalErr(takenError{fmt.Errorf("the cluster is not empty: shard %d %s; a restore needs a new cluster that no client has written to", shard, holds)})
 }
 
 // send commits a step, and returns the shard's origin after it.
@@ -325,7 +325,7 @@ func (r *restore) send(ctx context.Context, shard cluster.ShardID, step store.Re
 		attempt = func() error { return r.flight.run(len(payload), post) }
 	}
 	if err := r.persist(ctx, attempt); err != nil {
-		return store.Origin{}, outOfPatience{fmt.Errorf("shard %d: %w", shard, err)}
+		return store.Origin{}, gaveUp(fmt.Errorf("shard %d: %w", shard, err))
 	}
 	origin := answer.Origin
 	if r.manifest != nil && answer.format() < min(r.manifest.Format, format) {

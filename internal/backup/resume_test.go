@@ -148,7 +148,7 @@ func TestNodesUseAStoreThemselvesThroughEveryInterruption(t *testing.T) {
 	for _, middle := range []cluster.ShardID{0, 2, 3, 5, 6, 8} {
 		readers = append(readers, must(s.Chain(t.Context(), middle))[0])
 	}
-	restore := slices.Concat([]string{"restore", "--parallel", "1"}, flags)
+	restoreArgs := slices.Concat([]string{"restore", "--parallel", "1"}, flags)
 	var pieces atomic.Int64
 	var paths sync.Map
 	store.Filter(func(_ http.ResponseWriter, r *http.Request) bool {
@@ -158,10 +158,10 @@ func TestNodesUseAStoreThemselvesThroughEveryInterruption(t *testing.T) {
 		}
 		return false
 	})
-	s.spawn(append(restore, "--check-only")...).succeeds("checked 12288 keys")
+	s.spawn(append(restoreArgs, "--check-only")...).succeeds("checked 12288 keys")
 	// Each piece is read twice, and a fifth of the reads fail. So this is half way through the loading.
 	reached, open = gate(store, http.MethodGet, pieces.Load()*15/8)
-	first = s.spawn(restore...)
+	first = s.spawn(restoreArgs...)
 	<-reached
 	notes += first.end(syscall.SIGKILL)
 	open()
@@ -169,7 +169,7 @@ func TestNodesUseAStoreThemselvesThroughEveryInterruption(t *testing.T) {
 		t.Fatalf("%d of %d records were loaded; want only some", loaded, len(want))
 	}
 	reached, open = gate(store, http.MethodGet, 3)
-	second := s.spawn(restore...)
+	second := s.spawn(restoreArgs...)
 	<-reached
 	s.Nodes()[1].Kill()
 	open()

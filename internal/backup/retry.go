@@ -16,13 +16,22 @@ type final struct{ error }
 
 func (f final) Unwrap() error { return f.error }
 
+// finalErr marks an error that no further attempt can mend.
+func finalErr(err error) error { return final{err} }
+
+// wasMarkedFinal reports whether Final has marked the error or one that it wraps.
+func wasMarkedFinal(err error) bool { return errors.As(err, new(final)) }
+
+// gaveUp marks an error that has been retried for long enough, so that no outer call retries it.
+func gaveUp(err error) error { return outOfPatience{err} }
+
 // outOfPatience is an error that has been retried for long enough, although it may still pass.
 type outOfPatience struct{ error }
 
 func (o outOfPatience) Unwrap() error { return o.error }
 
 func isLasting(err error) bool {
-	return errors.As(err, new(final)) || target.Lasting(err) || !admin.Passing(err)
+	return wasMarkedFinal(err) || target.Lasting(err) || !admin.Passing(err)
 }
 
 func isFinal(err error) bool { return isLasting(err) || errors.As(err, new(outOfPatience)) }

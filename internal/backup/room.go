@@ -18,15 +18,15 @@ import (
 	"example.com/catena/internal/storage/store"
 )
 
-const (
-	// maxShardSteps bounds a shard's steps of a restore, a freeze or a thaw. A stalled chain keeps them
-	// after their commands have given up, so no other shard may depend on their places.
-	maxShardSteps = 8
-	// waitNotice is how often a command hears that its scan still waits for a slot or for memory.
-	waitNotice = time.Second
-	// unreadTimeout ends a scan whose command has stopped reading, since its checkpoint keeps old files on the disk.
-	unreadTimeout = 10 * time.Minute
-)
+// maxShardSteps bounds a shard's steps of a restore, a freeze or a thaw. A stalled chain keeps them
+// after their commands have given up, so no other shard may depend on their places.
+const maxShardSteps = 8
+
+// unreadTimeout ends a scan whose command has stopped reading, since its checkpoint keeps old files on the disk.
+const unreadTimeout = 10 * time.Minute
+
+// waitNotice is how often a command hears that its scan still waits for a slot or for memory.
+const waitNotice = time.Second
 
 // room bounds what backups, exports and restores hold on a node.
 type room struct {

@@ -62,7 +62,7 @@ func eachRecord(content []byte, visit func(*changes.Record) error) (failed error
 		})
 	})
 	if damage != nil {
-		return final{fmt.Errorf("the archive has changes that this version cannot read: %w", damage)}
+		return finalErr(fmt.Errorf("the archive has changes that this version cannot read: %w", damage))
 	}
 	return failed
 }
@@ -89,7 +89,7 @@ func readSection(ctx context.Context, s section, path string, open opener) ([]by
 }
 
 func (s section) errDamaged(path string) error {
-	return final{fmt.Errorf("%s, from byte %d on, is damaged", path, s.Offset)}
+	return finalErr(fmt.Errorf("%s, from byte %d on, is damaged", path, s.Offset))
 }
 
 // checkFile checks the sections of one file, which must be in their order, with one request.

@@ -27,10 +27,9 @@ const (
 	unreadBlock = 10 * time.Second
 )
 
-var (
-	errStintOver = errors.New("the stint has waited for long enough")
-	errUnasked   = fmt.Errorf("the command has asked for nothing in %v", unreadTimeout)
-)
+var errStintOver = errors.New("the stint has waited for long enough")
+
+var errUnasked = fmt.Errorf("the command has asked for nothing in %v", unreadTimeout)
 
 // scanMemory is what a scan holds once it has made a block of this size: an open database,
 // and the greatest value so far in the table's block, in its row, in the block and in its frame.

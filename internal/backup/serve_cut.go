@@ -100,8 +100,8 @@ func (s *server) cut(r *http.Request, st *stream, limit time.Duration) error {
 	return s.sendRecords(st, capture, request)
 }
 
-func (s *server) sendPart(r *http.Request, st *stream, o store.Outline, pause *replica.Pause) (*Part, error) {
-	part := &Part{
+func (s *server) sendPart(r *http.Request, st *stream, o store.Outline, pause *replica.Pause) (*partInfo, error) {
+	part := &partInfo{
 		Shard: st.shard, Summary: o.Summary, speaks: speaks{format}, Access: o.Access, Expiry: s.expiry(),
 		Ranges: o.Owners.Moved, Pause: pause.Lasted, Arrears: pause.Arrears, Switches: o.Switches, PendingSize: len(o.Pending),
 	}

@@ -20,11 +20,12 @@ const (
 	// maxStep bounds a step of a restore. A head holds copiesOfStep times as much: as it came, in its entry, in the log and on the link.
 	maxStep      = wire.MaxMessage
 	copiesOfStep = 4
-	// maxSwitch is more than any step without records has.
-	maxSwitch = 1 << 10
 
 	noMap = "this node has not joined a cluster yet"
 )
+
+// maxSwitch is more than any step without records has.
+const maxSwitch = 1 << 10
 
 // Node is what a node's part in backups and restores needs of it.
 type Node struct {

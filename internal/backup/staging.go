@@ -22,7 +22,7 @@ import (
 // A standby's archive can vanish in the middle of a round, and a replay cannot be undone. So no shard begins
 // a round until each has staged its own records of it: as values in a partition that the round's end deletes.
 
-var errNotStaged = final{errors.New("the standby's shards cannot come to one time without the archive")}
+var errNotStaged = finalErr(errors.New("the standby's shards cannot come to one time without the archive"))
 
 // stagingPrefix starts the names of those partitions. The archived cluster has never heard of the standby's ID.
 func stagingPrefix(standby cluster.ID) []byte { return fmt.Appendf(nil, "staged by %s ", standby) }
@@ -123,7 +123,7 @@ func (r *replay) replayStaged(ctx context.Context, shard cluster.ShardID, lead s
 		b.seen = k.First
 		err := changes.Each(run, func(r *changes.Record) { b.add(r) })
 		if run = run[:0]; err != nil {
-			return final{err}
+			return finalErr(err)
 		} else if k.First == k.Last {
 			b.step.Edge, b.End = k.Edge, &store.ReplayPoint{From: to, To: to, Entry: round.Entry}
 		}

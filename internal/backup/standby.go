@@ -87,7 +87,7 @@ func (r *replay) keepUp(ctx context.Context, unsure bool) error {
 	if err == nil && r.furthest() > end.Through {
 		return errMoved
 	} else if err == nil && gap {
-		return final{fmt.Errorf("the archive has a gap from %s on, which a standby cannot cross; this one can still be promoted, and a new one follows from the next full backup", lastInstant(end.Through))}
+		return finalErr(fmt.Errorf("the archive has a gap from %s on, which a standby cannot cross; this one can still be promoted, and a new one follows from the next full backup", lastInstant(end.Through)))
 	}
 	return err
 }

@@ -14,7 +14,7 @@ import (
 // waitingPart returns a part of a cut, and its head's end of the stream.
 func waitingPart(t *testing.T) (*Part, *stream) {
 	ours, theirs := net.Pipe()
-	p := &Part{speaks: speaks{format}, stream: newStream(ours, 0), left: func(context.Context) bool { return false }}
+	p := &Part{partInfo: partInfo{speaks: speaks{format}}, stream: newStream(ours, 0), left: func(context.Context) bool { return false }}
 	p.cut = &Cut{Parts: []*Part{p}}
 	t.Cleanup(p.cut.Close)
 	return p, newStream(theirs, 0)

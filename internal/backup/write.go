@@ -25,10 +25,9 @@ import (
 
 // A node makes a piece in memory, since a store wants its length first. It ends with the block that
 // passes a size within these bounds, as the node's memory allows.
-const (
-	leastPieceLimit = 2 << 20
-	mostPieceLimit  = 16 << 20
-)
+const leastPieceLimit = 2 << 20
+
+const mostPieceLimit = 16 << 20
 
 // A block is worth compressing if that saves this part of it. Games mostly compress their saves themselves.
 const savedOneIn = 8
