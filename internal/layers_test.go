@@ -7,28 +7,37 @@ import (
 	"testing"
 )
 
-// layers are this folder's subfolders, from the bottom up.
-var layers = []string{"base", "dispatch", "admin", "storage", "replication", "membership", "gateway", "backup", "node", "cli", "check"}
+// orders has some folders' subfolders, from the bottom up. "." stands for the package in the folder itself.
+var orders = map[string][]string{
+	"internal":        {"base", "dispatch", "admin", "storage", "replication", "membership", "gateway", "backup", "node", "cli", "check"},
+	"internal/backup": {"target", "retry", "format", "scripted", "load", "protocol", "serve", "control", "take", "restore", "partition", "namedids", "jsonl", "."},
+}
+
+// rank returns the place of a package in a folder's order, which is -1 if that lacks it.
+func rank(folder, path string) (place int, inside bool) {
+	rest, inside := strings.CutPrefix(path+"/.", "example.com/catena/"+folder+"/")
+	subfolder, _, _ := strings.Cut(rest, "/")
+	return slices.Index(orders[folder], subfolder), inside
+}
 
 func TestNoPackageImportsAHigherLayer(t *testing.T) {
 	out, err := exec.Command("go", "list", "-tags", "faults", "-f", `{{if .GoFiles}}{{.ImportPath}} {{join .Imports " "}}{{end}}`, "./...").Output()
 	if err != nil || len(out) == 0 {
 		t.Fatalf("go list: %v", err)
 	}
-	layer := func(path string) int {
-		inside, _ := strings.CutPrefix(path, "example.com/catena/internal/")
-		folder, _, _ := strings.Cut(inside, "/")
-		return slices.Index(layers, folder)
-	}
 	for line := range strings.Lines(string(out)) {
 		paths := strings.Fields(line)
-		own := layer(paths[0])
-		if own < 0 {
-			t.Errorf("%s is in no layer", paths[0])
-		}
-		for _, imported := range paths[1:] {
-			if layer(imported) > own {
-				t.Errorf("%s imports %s, from a higher layer", paths[0], imported)
+		for folder := range orders {
+			own, inside := rank(folder, paths[0])
+			if !inside {
+				continue
+			} else if own < 0 {
+				t.Errorf("%s has no place in the order of %s", paths[0], folder)
+			}
+			for _, imported := range paths[1:] {
+				if place, inside := rank(folder, imported); inside && place > own {
+					t.Errorf("%s imports %s, which is higher in %s", paths[0], imported, folder)
+				}
 			}
 		}
 	}

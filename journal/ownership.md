@@ -22,4 +22,4 @@ No option was timed. A shard whose table is empty does what it did before: one h
 
 ## How it is tested
 
-Nothing moves rows yet. The build with faults can write the record that changes a table, and `internal/backup/moved_test.go` hands a range to and fro under load with it: no call fails, and the two shards' counters add up to what was paid.
+Nothing moves rows yet. The build with faults can write the record that changes a table, and `internal/backup/restore/moved_test.go` hands a range to and fro under load with it: no call fails, and the two shards' counters add up to what was paid.

@@ -1,5 +1,11 @@
 // Package backup copies a running cluster into a target, and a target into a
-// new cluster, and freezes a cluster so that nothing is written in between. It has both the commands' side and the nodes'.
+// new cluster, and freezes a cluster so that nothing is written in between. Its subfolders have the code, from the bottom up:
+//
+//   - target reaches a folder or a store, and retry repeats calls.
+//   - format is what a target holds, and load turns that into the steps of a restore.
+//   - protocol is what commands and nodes say to each other. serve is the nodes' side, and control the commands'.
+//   - take, restore and partition are the commands.
+//   - jsonl exports and imports, and namedids edits request IDs.
 //
 // Invariants:
 //

@@ -12,7 +12,9 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/control"
+	"example.com/catena/internal/backup/format"
+	"example.com/catena/internal/backup/take"
 	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/bytesize"
 )
@@ -31,19 +33,19 @@ type transferFlags struct {
 }
 
 // options has no target.
-func (f *transferFlags) options(console *Console) (o backup.Options, _ error) {
+func (f *transferFlags) options(console *Console) (o format.Options, _ error) {
 	if f.Parallel < 1 {
 		return o, usage(fmt.Errorf("--parallel is %d; it must be at least 1", f.Parallel))
 	}
-	return backup.Options{Parallel: f.Parallel, Patience: f.Timeout, Progress: console.Err}, nil
+	return format.Options{Parallel: f.Parallel, Patience: f.Timeout, Progress: console.Err}, nil
 }
 
-func (f *targetFlags) options(console *Console) (backup.Options, error) {
+func (f *targetFlags) options(console *Console) (format.Options, error) {
 	return f.optionsFor(f.Target, console)
 }
 
 // optionsFor does no I/O.
-func (f *transferFlags) optionsFor(place string, console *Console) (o backup.Options, err error) {
+func (f *transferFlags) optionsFor(place string, console *Console) (o format.Options, err error) {
 	if o, err = f.options(console); err != nil {
 		return o, err
 	}
@@ -54,7 +56,7 @@ func (f *transferFlags) optionsFor(place string, console *Console) (o backup.Opt
 }
 
 // reportBackup tells of the backup that work returns.
-func reportBackup(console *Console, verb string, work func() (*backup.Manifest, error)) error {
+func reportBackup(console *Console, verb string, work func() (*format.Manifest, error)) error {
 	began := time.Now()
 	m, err := work()
 	if err != nil {
@@ -77,9 +79,9 @@ func reportTime(console *Console, verb string, work func() (string, error)) erro
 }
 
 // withHeads runs use with a way to the cluster's heads.
-func (f *clusterFlags) withHeads(ctx context.Context, use func(*backup.Cluster) error) error {
+func (f *clusterFlags) withHeads(ctx context.Context, use func(*control.Cluster) error) error {
 	return f.withAdmin(func(operator *admin.Client) error {
-		heads, err := backup.Connect(ctx, &f.Network, operator, f.Timeout)
+		heads, err := control.Connect(ctx, &f.Network, operator, f.Timeout)
 		if err != nil {
 			return err
 		}
@@ -119,11 +121,11 @@ func (c *backupCommand) Run(ctx context.Context, console *Console) error {
 	} else if c.FullEvery < 0 || c.Keep < 0 {
 		return usage(errors.New("--full-every and --keep cannot be negative"))
 	}
-	return c.withHeads(ctx, func(heads *backup.Cluster) error {
+	return c.withHeads(ctx, func(heads *control.Cluster) error {
 		if !c.Follow {
-			return reportBackup(console, "backed up", func() (*backup.Manifest, error) { return heads.Backup(ctx, o) })
+			return reportBackup(console, "backed up", func() (*format.Manifest, error) { return take.Backup(ctx, heads, o) })
 		}
-		through, err := heads.Follow(ctx, o, backup.Retention{FullEvery: cmp.Or(c.FullEvery, defaultFullEvery), Keep: c.Keep})
+		through, err := take.Follow(ctx, heads, o, take.Retention{FullEvery: cmp.Or(c.FullEvery, defaultFullEvery), Keep: c.Keep})
 		if err == nil {
 			console.confirm("archived all up to %s", through)
 		}

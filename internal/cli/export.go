@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena"
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/jsonl"
 	"example.com/catena/internal/backup/namedids"
 	"example.com/catena/internal/base/durable"
@@ -49,7 +49,7 @@ func (c *exportCommand) Run(ctx context.Context, console *Console) error {
 	}
 	var keys int64
 	export := func(out io.Writer) error {
-		return c.withHeads(ctx, func(heads *backup.Cluster) (err error) {
+		return c.withHeads(ctx, func(heads *control.Cluster) (err error) {
 			keys, err = jsonl.Export(ctx, heads, out, jsonl.ExportOptions{Partition: partition, IDs: c.IDs, Marked: c.File == "-", Progress: console.Err})
 			return err
 		})

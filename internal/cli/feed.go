@@ -11,7 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/base/bytesize"
 	"example.com/catena/internal/base/changes"
 )
@@ -51,7 +51,7 @@ func (c *feedCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return usage(err)
 	}
-	return c.withHeads(ctx, func(heads *backup.Cluster) error {
+	return c.withHeads(ctx, func(heads *control.Cluster) error {
 		if c.Release != "" {
 			if held, err := heads.ReleaseArchive(ctx, c.Release); err != nil {
 				return err
@@ -67,7 +67,7 @@ func (c *feedCommand) Run(ctx context.Context, console *Console) error {
 			return console.printJSON(reaches)
 		}
 		describeFeed(console, reaches)
-		for _, slot := range backup.Archives(reaches) {
+		for _, slot := range control.Archives(reaches) {
 			console.confirm("it keeps every change since %s for %v, whatever the size, until `%s`", feedTime(slot.Time), slot.Archive, slot.Archive.ReleaseCommand())
 		}
 		return nil

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/namedids"
 	"example.com/catena/internal/base/progress"
 	"example.com/catena/internal/base/release"
@@ -35,7 +35,7 @@ func (c *forgetIDsCommand) Run(ctx context.Context, console *Console) error {
 	}
 	editor := c.newEditor(ctx)
 	stop := progress.Show(console.Err, func() string { return fmt.Sprintf("forgot %d IDs", editor.Done.Load()) })
-	err := editor.Finish(c.withHeads(ctx, func(heads *backup.Cluster) error { return editor.Forget(heads, c.Partition, prefix) }))
+	err := editor.Finish(c.withHeads(ctx, func(heads *control.Cluster) error { return editor.Forget(heads, c.Partition, prefix) }))
 	if stop(); err != nil && !editor.Began() {
 		return fmt.Errorf("no ID was forgotten: %w", err)
 	} else if err != nil {

@@ -3,7 +3,7 @@ package cli
 import (
 	"context"
 
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/control"
 )
 
 type freezeCommand struct {
@@ -11,7 +11,7 @@ type freezeCommand struct {
 }
 
 func (c *freezeCommand) Run(ctx context.Context, console *Console) error {
-	return c.withHeads(ctx, func(heads *backup.Cluster) error {
+	return c.withHeads(ctx, func(heads *control.Cluster) error {
 		if err := heads.Freeze(ctx); err != nil {
 			return err
 		}
@@ -28,8 +28,8 @@ type thawCommand struct {
 }
 
 func (c *thawCommand) Run(ctx context.Context, console *Console) error {
-	return c.withHeads(ctx, func(heads *backup.Cluster) error {
-		if err := heads.Thaw(ctx, backup.Thawing{WithoutRestore: c.WithoutRestore, TakeBack: c.TakeBack}); err != nil {
+	return c.withHeads(ctx, func(heads *control.Cluster) error {
+		if err := heads.Thaw(ctx, control.Thawing{WithoutRestore: c.WithoutRestore, TakeBack: c.TakeBack}); err != nil {
 			return err
 		}
 		console.confirm("thawed the %d shards of cluster %s", heads.Shards, heads.ID)

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/control"
+	"example.com/catena/internal/backup/format"
+	"example.com/catena/internal/backup/restore"
 )
 
 type promoteCommand struct {
@@ -24,17 +26,17 @@ func (c *promoteCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	return c.withHeads(ctx, func(heads *backup.Cluster) error {
+	return c.withHeads(ctx, func(heads *control.Cluster) error {
 		return reportTime(console, "promoted the standby, with the state", func() (string, error) {
 			if c.WithoutArchive {
-				return heads.PromoteWithoutArchive(ctx, o, c.AcceptLoss)
+				return restore.PromoteWithoutArchive(ctx, heads, o, c.AcceptLoss)
 			}
-			return heads.Promote(ctx, archive, c.AcceptLoss)
+			return restore.Promote(ctx, heads, archive, c.AcceptLoss)
 		})
 	})
 }
 
-func (c *promoteCommand) open(ctx context.Context, console *Console) (o backup.Options, archive *backup.Archive, err error) {
+func (c *promoteCommand) open(ctx context.Context, console *Console) (o format.Options, archive *format.Archive, err error) {
 	if c.WithoutArchive {
 		o, err = c.options(console)
 		return o, nil, err
@@ -42,7 +44,7 @@ func (c *promoteCommand) open(ctx context.Context, console *Console) (o backup.O
 	if o, err = c.optionsFor(c.Target, console); err != nil {
 		return o, nil, err
 	}
-	if archive, err = backup.OpenArchive(ctx, o); archive == nil {
+	if archive, err = format.OpenArchive(ctx, o); archive == nil {
 		err = fmt.Errorf("%w\nIf the archive is lost, `catena promote --without-archive --accept-loss` opens the standby with what it has", cmp.Or(err, errNoArchive(o)))
 	}
 	return o, archive, err

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/control"
+	"example.com/catena/internal/backup/partition"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -26,12 +27,12 @@ func (c *reopenCommand) Run(ctx context.Context, console *Console) error {
 	if c.Partition == nil && c.Empty {
 		return usage(errors.New("--empty needs a partition"))
 	} else if c.Partition == nil {
-		return c.withHeads(ctx, func(heads *backup.Cluster) error { return listClosed(ctx, console, heads) })
+		return c.withHeads(ctx, func(heads *control.Cluster) error { return listClosed(ctx, console, heads) })
 	} else if err := checkPartitionName(*c.Partition); err != nil {
 		return usage(err)
 	}
-	return c.withHeads(ctx, func(heads *backup.Cluster) error {
-		switch lock, err := heads.Reopen(ctx, *c.Partition, c.Empty); {
+	return c.withHeads(ctx, func(heads *control.Cluster) error {
+		switch lock, err := partition.Reopen(ctx, heads, *c.Partition, c.Empty); {
 		case err != nil:
 			return err
 		case lock == nil:
@@ -45,8 +46,8 @@ func (c *reopenCommand) Run(ctx context.Context, console *Console) error {
 	})
 }
 
-func listClosed(ctx context.Context, console *Console, heads *backup.Cluster) error {
-	closed, err := heads.ClosedPartitions(ctx)
+func listClosed(ctx context.Context, console *Console, heads *control.Cluster) error {
+	closed, err := partition.ClosedPartitions(ctx, heads)
 	if err == nil && len(closed) == 0 {
 		console.note("no partition is closed")
 	}

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/control"
+	"example.com/catena/internal/backup/format"
+	"example.com/catena/internal/backup/restore"
 )
 
 type restoreCommand struct {
@@ -25,7 +27,7 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 	if err := c.checkPartitions(); err != nil {
 		return usage(err)
 	}
-	switch archive, err := backup.OpenArchive(ctx, o); {
+	switch archive, err := format.OpenArchive(ctx, o); {
 	case err != nil:
 		return err
 	case archive == nil && (c.Follow || !c.At.IsZero()):
@@ -35,25 +37,25 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 	case archive != nil:
 		return c.fromArchive(ctx, console, archive)
 	case c.CheckOnly:
-		return reportBackup(console, "checked", func() (*backup.Manifest, error) { return backup.Check(ctx, o) })
+		return reportBackup(console, "checked", func() (*format.Manifest, error) { return control.Check(ctx, o) })
 	}
-	return c.withHeads(ctx, func(heads *backup.Cluster) error {
-		return reportBackup(console, "restored", func() (*backup.Manifest, error) { return heads.Restore(ctx, o) })
+	return c.withHeads(ctx, func(heads *control.Cluster) error {
+		return reportBackup(console, "restored", func() (*format.Manifest, error) { return restore.Restore(ctx, heads, o) })
 	})
 }
 
-func errNoArchive(o backup.Options) error {
+func errNoArchive(o format.Options) error {
 	return fmt.Errorf("%v is not an archive, which `catena backup --follow` makes", o.Target)
 }
 
-func (c *restoreCommand) fromArchive(ctx context.Context, console *Console, archive *backup.Archive) error {
+func (c *restoreCommand) fromArchive(ctx context.Context, console *Console, archive *format.Archive) error {
 	if c.CheckOnly {
-		return reportTime(console, "checked the state", func() (string, error) { return archive.Check(ctx, c.At) })
+		return reportTime(console, "checked the state", func() (string, error) { return restore.CheckArchive(ctx, archive, c.At) })
 	}
-	return c.withHeads(ctx, func(heads *backup.Cluster) error {
+	return c.withHeads(ctx, func(heads *control.Cluster) error {
 		if c.Follow {
-			return heads.StandBy(ctx, archive)
+			return restore.StandBy(ctx, heads, archive)
 		}
-		return reportTime(console, "restored the state", func() (string, error) { return heads.RestoreAt(ctx, archive, c.At) })
+		return reportTime(console, "restored the state", func() (string, error) { return restore.RestoreAt(ctx, heads, archive, c.At) })
 	})
 }

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"example.com/catena"
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/control"
+	"example.com/catena/internal/backup/format"
+	"example.com/catena/internal/backup/partition"
 	"example.com/catena/internal/gateway"
 )
 
@@ -48,7 +50,7 @@ type undoneList struct {
 	all, again, cut int
 }
 
-func (l *undoneList) Add(u *backup.Undone) error {
+func (l *undoneList) Add(u *partition.Undone) error {
 	if l.all++; u.MayRunAgain() {
 		l.again++
 	} else if len(u.Partitions) > 0 {
@@ -63,19 +65,19 @@ func (l *undoneList) Add(u *backup.Undone) error {
 
 func (l *undoneList) Close() error { return l.out.Flush() }
 
-func (c *restoreCommand) restorePartition(ctx context.Context, console *Console, o backup.Options, archive *backup.Archive) error {
+func (c *restoreCommand) restorePartition(ctx context.Context, console *Console, o format.Options, archive *format.Archive) error {
 	began, undone := time.Now(), &undoneList{partition: *c.Partition, out: bufio.NewWriter(console.Out)}
-	goal := backup.Rewind{Partition: *c.Partition, At: c.At, Undone: undone, Relist: c.Relist, SplitCommits: c.SplitCommits}
+	goal := partition.Rewind{Partition: *c.Partition, At: c.At, Undone: undone, Relist: c.Relist, SplitCommits: c.SplitCommits}
 	if c.As != nil {
 		goal.As = *c.As
 	} else if c.At.IsZero() {
 		return usage(errors.New("--partition needs --at, or --as"))
 	}
 	if c.CheckOnly {
-		return reportTime(console, "checked the partition", func() (string, error) { return backup.CheckPartition(ctx, o, archive, goal) })
+		return reportTime(console, "checked the partition", func() (string, error) { return partition.CheckPartition(ctx, o, archive, goal) })
 	}
-	return c.withHeads(ctx, func(heads *backup.Cluster) error {
-		at, err := heads.RestorePartition(ctx, o, archive, goal)
+	return c.withHeads(ctx, func(heads *control.Cluster) error {
+		at, err := partition.RestorePartition(ctx, heads, o, archive, goal)
 		took := time.Since(began).Round(time.Millisecond)
 		switch {
 		case err != nil && at != "":
@@ -94,7 +96,7 @@ func (c *restoreCommand) restorePartition(ctx context.Context, console *Console,
 }
 
 // undoneIn gives it the form of the feed, with no changes.
-func undoneIn(partition string, u *backup.Undone) *catena.Transaction {
+func undoneIn(partition string, u *partition.Undone) *catena.Transaction {
 	t := &catena.Transaction{Partition: partition, Version: catena.Version(u.Version), Time: u.Time, ID: catena.NamedID(string(u.ID))}
 	if !u.Named {
 		t.ID = catena.ExpiringID([16]byte(u.ID))

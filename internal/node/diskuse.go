@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/serve"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/diskuse"
 	"example.com/catena/internal/storage/space"
@@ -27,7 +27,7 @@ const sizePatience = 100 * time.Millisecond
 type diskUse struct {
 	walks   singleflight.Group
 	last    atomic.Pointer[folderSizes]
-	backups backup.Watched
+	backups serve.Watched
 }
 
 // folderSizes counts each file once. So a checkpoint has only the files that the database and the log have let go.

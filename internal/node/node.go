@@ -76,10 +76,10 @@ func Run(ctx context.Context, o Options) error {
 	if err := o.complete(); err != nil {
 		return err
 	}
-	return retire.Run(ctx, &o.Network, o.Listen, o.Dir, func() error { return serve(ctx, o) })
+	return retire.Run(ctx, &o.Network, o.Listen, o.Dir, func() error { return serveNode(ctx, o) })
 }
 
-func serve(ctx context.Context, o Options) error {
+func serveNode(ctx context.Context, o Options) error {
 	afforded := CoresFor(o.Memory)
 	cores.Use(cmp.Or(o.Cores, min(cores.Count(), afforded)), afforded)
 	pool, err := rounds.Start(cores.Count())

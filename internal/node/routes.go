@@ -7,7 +7,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/serve"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/steal"
@@ -44,7 +44,7 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	verifier := &verify.Verifier{Self: n.self, Replicas: n.replicas, Map: n.newestMap, Call: n.copier.Request, Logger: n.logger}
 	verifier.Routes(mux)
 	go verifier.Run(ctx, n.VerifyEvery)
-	n.diskUse.backups = backup.Routes(ctx, mux, backup.Node{
+	n.diskUse.backups = serve.Routes(ctx, mux, serve.Node{
 		Replicas: n.replicas, Cuts: n.stores.Cuts(), Network: &n.Network, Newest: n.newestMap, Disk: n.space.Disk, Logger: n.logger,
 		BeginThaw: promise.BeginThaw, Levels: n.folder.Levels,
 	})

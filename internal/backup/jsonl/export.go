@@ -8,7 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/control"
+	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/progress"
 	"example.com/catena/internal/base/sleep"
@@ -31,7 +32,7 @@ type ExportOptions struct {
 }
 
 // Export writes the keys as they were at one instant, and returns the number of keys and IDs.
-func Export(ctx context.Context, c *backup.Cluster, out io.Writer, o ExportOptions) (int64, error) {
+func Export(ctx context.Context, c *control.Cluster, out io.Writer, o ExportOptions) (int64, error) {
 	partition := o.Partition
 	cut, err := sweptCut(ctx, c, o)
 	if err != nil {
@@ -62,7 +63,7 @@ func Export(ctx context.Context, c *backup.Cluster, out io.Writer, o ExportOptio
 		}
 		lines.enter([]byte(partition))
 		err := part.Scan(ctx, wanted, func(block []byte) error {
-			return flush(backup.Records(block, func(r *store.Row, _ []byte) error {
+			return flush(format.Records(block, func(r *store.Row, _ []byte) error {
 				switch {
 				case partition != "" && string(r.Partition) != partition:
 				case r.Kind == store.KeyRow:
@@ -92,7 +93,7 @@ func Export(ctx context.Context, c *backup.Cluster, out io.Writer, o ExportOptio
 }
 
 // sweptCut takes cuts until one lacks all keys that were overdue at the first. Those that fall due meanwhile cannot keep it from ending.
-func sweptCut(ctx context.Context, c *backup.Cluster, o ExportOptions) (*backup.Cut, error) {
+func sweptCut(ctx context.Context, c *control.Cluster, o ExportOptions) (*control.Cut, error) {
 	// Each cut pauses writes and makes the heads flush.
 	const firstWait, longestWait = 250 * time.Millisecond, 8 * time.Second
 	overdue := map[cluster.ShardID]wire.Deadline{}
@@ -118,7 +119,7 @@ func sweptCut(ctx context.Context, c *backup.Cluster, o ExportOptions) (*backup.
 	}
 }
 
-func cutFor(ctx context.Context, c *backup.Cluster, partition string) (*backup.Cut, error) {
+func cutFor(ctx context.Context, c *control.Cluster, partition string) (*control.Cut, error) {
 	if partition == "" {
 		return c.CutAll(ctx)
 	}

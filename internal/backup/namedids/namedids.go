@@ -11,7 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/control"
+	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/dispatch"
 	"example.com/catena/internal/storage/store"
@@ -43,7 +44,7 @@ func NewEditor(ctx context.Context, options dispatch.Options) *Editor {
 func (e *Editor) Adopt(id *store.Row) error { return e.start(wire.KindAdoptID, id, 0) }
 
 // Forget deletes the IDs that start with prefix in a partition, as far as they had an outcome when it began.
-func (e *Editor) Forget(c *backup.Cluster, partition, prefix string) error {
+func (e *Editor) Forget(c *control.Cluster, partition, prefix string) error {
 	cut, err := c.CutPartition(e.ctx, partition)
 	if err != nil {
 		return err
@@ -60,10 +61,10 @@ func (e *Editor) Forget(c *backup.Cluster, partition, prefix string) error {
 	return nil
 }
 
-func each(ctx context.Context, part *backup.Part, partition, prefix string, visit func(*store.Row) error) error {
+func each(ctx context.Context, part *control.Part, partition, prefix string, visit func(*store.Row) error) error {
 	wanted := store.Selection{KeysOnly: true, OnlyNamed: true, Partition: []byte(partition), Prefix: []byte(prefix)}
 	return part.Scan(ctx, wanted, func(block []byte) error {
-		return backup.Records(block, func(r *store.Row, _ []byte) error {
+		return format.Records(block, func(r *store.Row, _ []byte) error {
 			if r.Kind != store.NamedIDRow || !bytes.HasPrefix(r.Name, wanted.Prefix) {
 				return errors.New("a node has sent something else than the IDs that were asked for")
 			}

@@ -10,7 +10,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/check/testcluster"
@@ -62,7 +62,7 @@ func TestShardsWithoutRangesCountAsHavingTheFeed(t *testing.T) {
 
 func TestAChangeOfTheFeedReachesAShardThatWasAddedMeanwhile(t *testing.T) {
 	s := start(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 2}})
-	command := must(backup.Connect(s.ctx, new(transport.Network), s.Admin(), patience))
+	command := must(control.Connect(s.ctx, new(transport.Network), s.Admin(), patience))
 	s.addShards(3)
 	if reaches := must(command.Feed(s.ctx, &changes.Settings{Keep: time.Hour})); len(reaches) != 3 || reaches[2].Keep != time.Hour {
 		t.Errorf("the shards have %+v", reaches)

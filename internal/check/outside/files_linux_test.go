@@ -14,7 +14,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/testsize"
@@ -177,10 +177,10 @@ func TestCallersOfTheGatewayLeaveItRoomToServeThem(t *testing.T) {
 }
 
 // heads tries each step for patience after its first failure.
-func (r *rig) heads(patience time.Duration) *backup.Cluster {
+func (r *rig) heads(patience time.Duration) *control.Cluster {
 	operator := r.Admin()
 	r.Cleanup(operator.Close)
-	heads, err := backup.Connect(r.ctx, r.network(), operator, patience)
+	heads, err := control.Connect(r.ctx, r.network(), operator, patience)
 	must(r.T, err)
 	return heads
 }

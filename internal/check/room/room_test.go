@@ -15,7 +15,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/diskuse"
 	"example.com/catena/internal/base/fault"
@@ -310,7 +310,7 @@ func TestStatusNamesWhatHoldsSpace(t *testing.T) {
 	r.putSaves("p", 20)
 	operator := r.Admin()
 	defer operator.Close()
-	heads, err := backup.Connect(r.Context(), new(transport.Network), operator, patience)
+	heads, err := control.Connect(r.Context(), new(transport.Network), operator, patience)
 	r.must(err)
 	cut, err := heads.Cut(r.Context(), heads.AllShards())
 	r.must(err)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/backup"
+	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/seeds"
 	"example.com/catena/internal/base/sleep"
@@ -97,7 +97,7 @@ func problem(s *admin.Status) error {
 func writeToEveryShard(ctx context.Context, network *transport.Network, addresses []string) ([]cluster.Access, error) {
 	operator := admin.NewClient(network, addresses)
 	defer operator.Close()
-	heads, err := backup.Connect(ctx, network, operator, reportEvery/2)
+	heads, err := control.Connect(ctx, network, operator, reportEvery/2)
 	if err != nil {
 		return nil, err
 	}

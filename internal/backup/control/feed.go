@@ -1,0 +1,168 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/backup/format"
+	"example.com/catena/internal/backup/protocol"
+	"example.com/catena/internal/backup/retry"
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/storage/store"
+)
+
+// Feed changes every shard's change feed, unless to is nil, and returns what each has then.
+// Zero settings turn it off, unless it keeps changes for an archive. Otherwise a Keep or a Size of zero stays as it is.
+func (c *Cluster) Feed(ctx context.Context, to *changes.Settings) ([]changes.Reach, error) {
+	if to == nil {
+		return c.readFeed(ctx)
+	}
+	// This takes every shard's answer, so it is asked only where it is needed.
+	common := sync.OnceValues(func() (changes.Settings, error) {
+		reaches, err := c.readFeed(ctx)
+		return Widest(reaches), err
+	})
+	if to.Size > 0 && !to.On() {
+		if now, err := common(); err != nil || !now.On() {
+			return nil, cmp.Or(err, errors.New("the change feed is off; turn it on with --keep"))
+		}
+	}
+	var reaches []changes.Reach
+	// A range that leaves a shard later takes its feed along, so the tables name all shards that could lack one.
+	if err := c.UntilAllKnown(func() (named int, err error) {
+		if reaches, named, err = c.setFeedOfKnown(ctx, *to, common); err != nil {
+			return 0, err
+		}
+		// A shard that was added meanwhile may have been offered a range with the old settings.
+		err = c.Persist(ctx, func() error {
+			status, err := c.Operator.Status(ctx)
+			if err == nil {
+				named = max(named, len(status.Shards))
+			}
+			return err
+		})
+		return named, err
+	}); err != nil {
+		return nil, fmt.Errorf("%w\nSome shards may have the new settings and others not. Run the command again", err)
+	}
+	return reaches, nil
+}
+
+// MaxArchives bounds the slots that each shard stores.
+const MaxArchives = 4
+
+// Archives returns those that any shard keeps changes for, the one furthest behind first. Each has the latest time that a shard has heard.
+func Archives(reaches []changes.Reach) (slots []changes.Slot) {
+	times := map[changes.ArchiveID]int64{}
+	for _, r := range reaches {
+		for _, slot := range r.Archives {
+			times[slot.Archive] = max(times[slot.Archive], slot.Time)
+		}
+	}
+	for archive, time := range times {
+		slots = append(slots, changes.Slot{Archive: archive, Time: time})
+	}
+	slices.SortFunc(slots, func(a, b changes.Slot) int {
+		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Archive, b.Archive))
+	})
+	return slots
+}
+
+// ReleaseArchive has every shard stop keeping changes for an archive, until its command runs again. It reports whether any did.
+func (c *Cluster) ReleaseArchive(ctx context.Context, archive changes.ArchiveID) (held bool, _ error) {
+	if !format.ArchiveIDs.Has(string(archive)) {
+		return false, fmt.Errorf("%q is not the ID of an archive; `catena feed` lists them", string(archive))
+	} else if err := c.Newest().Level.Allows("releasing one archive", release.Level3); err != nil {
+		return false, err
+	}
+	var found atomic.Bool
+	err := c.UntilAllKnown(func() (int, error) {
+		named := make([]int, c.Shards)
+		err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
+			var before changes.Reach
+			if err := c.PostAt(ctx, client, changes.SettingsPath, shard, nil, &before); err != nil {
+				return err
+			} else if slices.ContainsFunc(before.Archives, func(s changes.Slot) bool { return s.Archive == archive }) {
+				found.Store(true)
+			}
+			var after protocol.RestoreAnswer
+			err := c.Post(ctx, client, shard, store.EncodeStep(&store.SetSlot{Slot: changes.Slot{Archive: archive}}, time.Now()), &after)
+			named[shard] = after.Shards
+			return err
+		})
+		return slices.Max(named), err
+	})
+	return found.Load(), err
+}
+
+// usualFeedSize is the Size of a feed that has never been given one.
+const usualFeedSize = 8 << 30
+
+// Widest returns the settings that keep all that any shard keeps.
+func Widest(reaches []changes.Reach) (s changes.Settings) {
+	for _, r := range reaches {
+		s = changes.Settings{Keep: max(s.Keep, r.Keep), KeepValues: max(s.KeepValues, r.KeepValues), Size: max(s.Size, r.Size)}
+	}
+	return s
+}
+
+// readFeed shows a shard that has neither a feed nor a range with the others' settings, which come with its first range.
+func (c *Cluster) readFeed(ctx context.Context) ([]changes.Reach, error) {
+	reaches := make([]changes.Reach, c.Shards)
+	err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
+		return c.PostAt(ctx, client, changes.SettingsPath, shard, nil, &reaches[shard])
+	})
+	common, owners := Widest(reaches), c.Owners()
+	for i := range reaches {
+		if !reaches[i].On() && len(owners.RangesOf(cluster.ShardID(i), cluster.AllHashes)) == 0 {
+			reaches[i].Settings = common
+		}
+	}
+	return reaches, err
+}
+
+// setFeedOfKnown also returns the number of shards, going by their range tables once they have the settings.
+// A shard without a feed takes from common what to leaves open.
+func (c *Cluster) setFeedOfKnown(ctx context.Context, to changes.Settings, common func() (changes.Settings, error)) ([]changes.Reach, int, error) {
+	reaches, named := make([]changes.Reach, c.Shards), make([]int, c.Shards)
+	err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
+		var now changes.Standing
+		if err := c.PostAt(ctx, client, changes.SettingsPath, shard, nil, &now); err != nil {
+			return err
+		}
+		var next changes.Settings
+		if to == next && len(now.Archives) > 0 {
+			first := now.Archives[0]
+			return retry.Final(fmt.Errorf("%v lacks any changes after %s, and would get a gap; to give them up, stop its `catena backup --follow`, and run `%s`",
+				first.Archive, format.LastInstant(first.Time), first.Archive.ReleaseCommand()))
+
+		} else if to != next {
+			if !now.On() {
+				var err error
+				if now.Settings, err = common(); err != nil {
+					return err
+				}
+			}
+			keep := cmp.Or(to.Keep, now.Keep)
+			next = changes.Settings{Keep: keep, KeepValues: keep, Size: cmp.Or(to.Size, now.Size, usualFeedSize)}
+		}
+		path := fmt.Sprintf("%s?epoch=%d&seq=%d", changes.SettingsPath, now.At.Epoch, now.At.Seq)
+		if err := c.PostAt(ctx, client, path, shard, next.Append(nil), &reaches[shard]); err != nil {
+			return err
+		}
+		var after protocol.RestoreAnswer
+		err := c.Post(ctx, client, shard, nil, &after)
+		named[shard] = after.Shards
+		return err
+	})
+	return reaches, slices.Max(named), err
+}

@@ -1,0 +1,206 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/catena/internal/backup/protocol"
+	"example.com/catena/internal/backup/retry"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/storage/store"
+)
+
+// Freeze returns once every shard has committed an entry after which it records no request.
+func (c *Cluster) Freeze(ctx context.Context) error { return c.switchAll(ctx, store.Freeze, false) }
+
+// Thawing says which closed shards a thaw opens, beside the frozen ones.
+type Thawing struct {
+	// WithoutRestore opens those that await a restore as they are, which is empty.
+	WithoutRestore bool
+	// TakeBack opens those that have ceded to a standby.
+	TakeBack bool
+}
+
+// Thaw lets every shard take writes again. It refuses a cluster that would stay closed.
+func (c *Cluster) Thaw(ctx context.Context, how Thawing) error {
+	seen := c.Glance(ctx)
+	var access []cluster.Access
+	for i, shard := range c.Newest().Shards {
+		origin, answered := seen[cluster.ShardID(i)]
+		if (origin.Ceded || !answered && shard.LastCeded) && !how.TakeBack {
+			return errCeded
+		} else if answered {
+			access = append(access, origin.Access(c.Settings.Closes(shard.ID)))
+		}
+	}
+	takeBack := how.TakeBack && c.MayCede() == nil
+	if !how.WithoutRestore {
+		if err := whyClosed(access); err != nil {
+			return err
+		}
+		return c.switchAll(ctx, store.Thaw, takeBack)
+	}
+	// One empty shard that is opened would spoil a restore that has begun on others.
+	access, err := c.Probe(ctx)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(access, cluster.Restoring) {
+		return errRestoring
+	}
+	return c.switchAll(ctx, store.OpenEmpty, takeBack)
+}
+
+var (
+	errCeded = errors.New("a standby has been promoted in this cluster's place, and a thaw would leave two clusters that take writes; " +
+		"if this one is to go on, stop the other for good, and add --take-back")
+	ErrSwitching     = errors.New("another freeze or thaw is under way")
+	errRestoring     = errors.New("the cluster is closed until its restore has finished: run the same `catena restore` again")
+	errAwaitsRestore = errors.New("the cluster is closed until it is restored: run `catena restore`, or open its empty shards for good with --without-restore")
+)
+
+// glanceFor is how long shards that hang can keep a command from the others.
+const glanceFor = 2 * time.Second
+
+// Glance returns the origins of the shards that answer at once.
+func (c *Cluster) Glance(ctx context.Context) map[cluster.ShardID]store.Origin {
+	client := c.Network.HTTPClient()
+	defer client.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(ctx, glanceFor)
+	defer cancel()
+	var (
+		asking sync.WaitGroup
+		mu     sync.Mutex
+	)
+	seen := map[cluster.ShardID]store.Origin{}
+	for _, shard := range c.AllShards() {
+		asking.Go(func() {
+			var answer protocol.RestoreAnswer
+			if c.Post(ctx, client, shard, nil, &answer) == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				seen[shard] = answer.Origin
+			}
+		})
+	}
+	asking.Wait()
+	return seen
+}
+
+// SwitchShard has a shard take a switch, unless another has come since its answer. It replaces that answer.
+func (c *Cluster) SwitchShard(ctx context.Context, client *http.Client, shard cluster.ShardID, kind store.SwitchKind, answer *protocol.RestoreAnswer) error {
+	step := store.EncodeStep(&store.Switch{Kind: kind, After: answer.Switches}, time.Now())
+	*answer = protocol.RestoreAnswer{}
+	return c.Post(ctx, client, shard, step, answer)
+}
+
+// whyClosed is nil unless a shard lacks its restore.
+func whyClosed(access []cluster.Access) error {
+	switch {
+	case slices.Contains(access, cluster.Restoring):
+		return errRestoring
+	case slices.Contains(access, cluster.AwaitsRestore):
+		return errAwaitsRestore
+	}
+	return nil
+}
+
+// switchAll also finds the shards that the command's status lacked. A frozen shard releases no range, so its answer names all that have had one from it.
+func (c *Cluster) switchAll(ctx context.Context, kind store.SwitchKind, takeBack bool) error {
+	return c.UntilAllKnown(func() (int, error) { return c.switchKnown(ctx, kind, takeBack) })
+}
+
+// switchKnown returns the number of shards, going by their range tables.
+func (c *Cluster) switchKnown(ctx context.Context, kind store.SwitchKind, takeBack bool) (int, error) {
+	access, named := make([]cluster.Access, c.Shards), make([]int, c.Shards)
+	err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
+		var now protocol.RestoreAnswer
+		if err := c.Post(ctx, client, shard, nil, &now); err != nil {
+			return err
+		}
+		if before := now.TakenBack; takeBack {
+			if err := c.SwitchShard(ctx, client, shard, store.TakeBack, &now); err != nil {
+				return err
+			} else if now.Ceded || now.TakenBack == before {
+				return ErrSwitching
+			}
+		}
+		// A shard that a thaw would leave closed keeps its freeze, for the time after its restore.
+		if access[shard] = now.Access(c.Settings.Closes(shard)); kind == store.Thaw && access[shard].LacksRestore() {
+			return nil
+		} else if now.Ceded && kind != store.Freeze {
+			return retry.Final(errCeded)
+		}
+		if err := c.SwitchShard(ctx, client, shard, kind, &now); err != nil {
+			return err
+		}
+		if now.Frozen != (kind == store.Freeze) || kind == store.OpenEmpty && now.Stage == store.Empty {
+			return ErrSwitching
+		}
+		named[shard] = now.Shards
+		return nil
+	})
+	if err == nil {
+		err = c.checkSwitched(ctx, kind, access)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%w\nSome shards may be frozen and others not. Run `catena freeze` or `catena thaw` again", err)
+	} else if closed := whyClosed(access); kind == store.Thaw && closed != nil {
+		return 0, fmt.Errorf("%w\nAny shards that are not closed have been thawed", closed)
+	}
+	return slices.Max(named), nil
+}
+
+// checkSwitched comes after all shards have switched. So a freeze and a thaw that both pass it came in one order on every shard.
+func (c *Cluster) checkSwitched(ctx context.Context, kind store.SwitchKind, before []cluster.Access) error {
+	return c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
+		if kind == store.Thaw && before[shard].LacksRestore() {
+			return nil
+		}
+		var now protocol.RestoreAnswer
+		err := c.Post(ctx, client, shard, nil, &now)
+		if err == nil && now.Frozen != (kind == store.Freeze) {
+			return retry.Final(errors.New("another freeze or thaw has undone this one"))
+		}
+		return err
+	})
+}
+
+// Probe commits an empty entry on each shard, which leaves a new cluster fit for a restore, and returns each one's access.
+func (c *Cluster) Probe(ctx context.Context) ([]cluster.Access, error) {
+	access := make([]cluster.Access, c.Shards)
+	return access, c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
+		var origin protocol.RestoreAnswer
+		err := c.Post(ctx, client, shard, nil, &origin)
+		access[shard] = origin.Access(c.Settings.Closes(shard))
+		return err
+	})
+}
+
+// EachShard makes rounds of attempts on all shards that are not done, so that those which are unavailable keep no other from its turn.
+func (c *Cluster) EachShard(ctx context.Context, attempt func(context.Context, *http.Client, cluster.ShardID) error) error {
+	client := c.Network.HTTPClient()
+	defer client.CloseIdleConnections()
+	done := make([]bool, c.Shards)
+	return c.Persist(ctx, func() error {
+		failures := make([]error, len(done))
+		err := parallel.Do(ctx, len(done), retry.ShardsAtOnce, func(ctx context.Context, i int) error {
+			if done[i] {
+				return nil
+			}
+			if err := attempt(ctx, client, cluster.ShardID(i)); err != nil {
+				failures[i] = fmt.Errorf("shard %d: %w", i, err)
+			}
+			done[i] = failures[i] == nil
+			return nil
+		})
+		return cmp.Or(err, cmp.Or(failures...))
+	})
+}

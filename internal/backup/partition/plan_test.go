@@ -1,0 +1,47 @@
+package partition
+
+import (
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/txn"
+)
+
+func TestAfterAGapARestoreRemovesAnUndoneIDOnceMore(t *testing.T) {
+	for afterGap, want := range map[bool]int{false: 0, true: 1} {
+		var ids rewoundIDs
+		succeed(t, ids.takeLater([]byte("payment"), wire.Value{}, 1, true))
+		succeed(t, ids.takeLater([]byte("forgotten"), wire.Value{}, 1, false))
+		succeed(t, ids.plan([]byte("realm"), time.Hour, 2, afterGap))
+		if ids.steps.taken != want {
+			t.Errorf("after a gap: %v; it changes %d IDs, and should change %d", afterGap, ids.steps.taken, want)
+		}
+		succeed(t, ids.close())
+	}
+}
+
+func TestACopysTombstonesOutlastItsNewWindow(t *testing.T) {
+	realm, id := []byte("realm"), []byte{1, 0x90, 15: 0}
+	standIn := func(partition, id []byte, window time.Duration) txn.Write {
+		return store.StandIn(partition, id, nil, window)
+	}
+	for _, row := range []func([]byte, []byte, time.Duration) txn.Write{store.Tombstone, standIn} {
+		ids, brought := rewoundIDs{ofCopy: true}, row(realm, id, time.Second)
+		succeed(t, ids.takeEarlier(brought.Key, brought.Value))
+		_, err := ids.planMissing(txn.Write{}, 24*time.Hour, func(func(*store.Row)) error { return nil })
+		succeed(t, err)
+		var got wire.Deadline
+		succeed(t, ids.steps.eachStep(func(step *store.LockStep, _ int) error {
+			for _, id := range step.IDs {
+				got = id.Value.Deadline
+			}
+			return nil
+		}))
+		if want := row(realm, id, 24*time.Hour).Value.Deadline; got != want {
+			t.Errorf("the row ends at %d; want %d", got, want)
+		}
+		succeed(t, ids.close())
+	}
+}

@@ -1,0 +1,10 @@
+package partition
+
+import "testing"
+
+func succeed(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,31 @@
+package protocol
+
+import (
+	"time"
+
+	"example.com/catena/internal/base/cluster"
+)
+
+const (
+	// CutLife is how long a node keeps a cut for a command that has fallen silent, and so how long that has to carry on.
+	CutLife = time.Hour
+	// ShortCutLife is for a disk that is short of space, and for a cut that no command has asked for.
+	ShortCutLife = time.Minute
+)
+
+// Reminder says that a backup's cuts are still wanted.
+type Reminder struct {
+	Name string
+	// Drop has copies that are not. Release stands for all.
+	Drop    []string `json:",omitempty"`
+	Release bool     `json:",omitempty"`
+	// Finished is the time of the backup, once it is complete.
+	Finished int64 `json:",omitempty"`
+}
+
+// HeldCut is one that a node has, or is making.
+type HeldCut struct {
+	Shard    cluster.ShardID
+	Position cluster.Position
+	Copy     string
+}

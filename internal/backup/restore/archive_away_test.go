@@ -1,0 +1,79 @@
+package restore_test
+
+import (
+	"crypto/rand"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/catena"
+	"example.com/catena/internal/backup/restore"
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
+)
+
+func TestTheFeedKeepsBeyondItsSizeWhatAnArchiverHasYetToTake(t *testing.T) {
+	testcluster.Parallel(t)
+	const size = 1 << 20
+	alone, dir := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}, filepath.Join(t.TempDir(), "archive")
+	kept, unarchived := start(t, alone), start(t, alone)
+	both := []*site{kept, unarchived}
+	for _, s := range both {
+		s.run("feed", "--keep", "1h", "--size", "1MiB")
+	}
+	kept.archiveTo(dir).stop()
+	// An archive that keeps up must not speak for the one that is away.
+	kept.archiveTo(filepath.Join(t.TempDir(), "other"))
+	held := func(s *site) int64 { return must(s.heads().Feed(t.Context(), nil))[0].Bytes }
+	ticks, at := kept.tick()
+
+	// The cluster without an archive shows when a feed has had the time to drop records.
+	for range 2 {
+		for _, s := range both {
+			txn := catena.NewTxn("realm")
+			for range 800 {
+				value := make([]byte, 2000)
+				must(rand.Read(value))
+				txn.Put(rand.Text(), value)
+			}
+			s.commit(txn)
+			// Only what is flushed counts for the size, and a cut flushes.
+			s.backup()
+		}
+		eventually(t, "the other feed has dropped records", func() bool { return held(unarchived) <= size })
+	}
+	if bytes := held(kept); bytes < 2*size {
+		t.Fatalf("the feed has only %d bytes of what the archive lacks", bytes)
+	}
+
+	eventually(t, "the status names the archive", func() bool {
+		status, err := kept.Status(t.Context())
+		return err == nil && slices.Contains(status.ArchivesBehind(), changes.ArchiveID(restore.IDOfArchive(t, dir)))
+	})
+
+	archiver := kept.spawn("backup", "--follow", dir)
+	eventually(t, "the feed drops what is archived", func() bool { return held(kept) <= size })
+	kept.awaitMetric("archive", at)
+	archiver.stop()
+	s := start(t, alone)
+	if s.run("restore", dir, "--at", stamp(at)); s.ticks() != ticks {
+		t.Errorf("the restore has %d ticks of %d", s.ticks(), ticks)
+	}
+}
+
+func TestAFifthArchiveIsRefusedUntilAnotherIsReleased(t *testing.T) {
+	testcluster.Parallel(t)
+	s, first, archiver := archived(t, 1)
+	for range 3 {
+		s.archiveTo(filepath.Join(t.TempDir(), "archive"))
+	}
+	eventually(t, "each has its slot", func() bool { return strings.Count(s.run("feed"), "--release") == 4 })
+	fifth := filepath.Join(t.TempDir(), "archive")
+	s.refuses("for 4 archives already", "backup", "--follow", fifth)
+	s.refuses("is not the ID of an archive", "feed", "--release", first)
+	archiver.stop()
+	s.run("feed", "--release", restore.IDOfArchive(t, first))
+	s.archiveTo(fifth)
+}

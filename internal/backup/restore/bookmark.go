@@ -1,0 +1,157 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"example.com/catena/internal/backup/format"
+	"example.com/catena/internal/backup/load"
+	"example.com/catena/internal/backup/retry"
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/storage/store"
+)
+
+// An archive that has lost its newest entry gets another with the same number, and other records. So a shard
+// remembers which entry it has replayed, and not only its number. Through the chain that stands for all before.
+
+// bookmark is what a command keeps in the Entry of a shard's point, which the shard only compares.
+type bookmark struct {
+	// next is the first entry that has a record which the shard lacks.
+	next uint64
+	// seal is that of the first entry that reaches the point's To. A standby of release 0.6.0 has zero,
+	// but amid a round that was not staged, where nothing else shows in which order the records were counted.
+	seal uint32
+}
+
+func bookmarkOf(p store.ReplayPoint) bookmark {
+	return bookmark{p.Entry & math.MaxUint32, uint32(p.Entry >> 32)}
+}
+
+func (b bookmark) stored() uint64 { return uint64(b.seal)<<32 | b.next }
+
+func sealOf(e *format.Entry) uint32 { return max(uint32(e.Hash), 1) }
+
+func errRewritten(before int64) error {
+	return retry.Final(fmt.Errorf("the archive has lost the entry from which the cluster has the changes up to %s, and has another in its place; only a new cluster can be brought past that time", format.LastInstant(before)))
+}
+
+// endUnsealed sees to it that no count without a seal is applied to the archive, which may have the records in
+// another order by now. Shards that have staged such a round take it from there. It reports whether any has.
+func (r *replay) endUnsealed(ctx context.Context, shards []cluster.ShardID, from, to int64) (bool, error) {
+	var ended atomic.Bool
+	lead := r.lead()
+	staged := r.staging != nil && from > 0 && to == lead.To && slices.ContainsFunc(r.origins, func(o store.Origin) bool {
+		return o.Replayed.To == to && bookmarkOf(o.Replayed.ReplayPoint).seal == 0
+	})
+	err := parallel.Do(ctx, len(shards), r.Parallel, func(ctx context.Context, i int) error {
+		at := r.origins[shards[i]].Replayed.ReplayPoint
+		if at.Count > 0 && bookmarkOf(at).seal != 0 {
+			return nil
+		}
+		if staged {
+			if err := r.replayStaged(ctx, shards[i], lead); !errors.Is(err, load.ErrNotStaged) {
+				ended.Store(true)
+				return err
+			}
+		}
+		if at = r.origins[shards[i]].Replayed.ReplayPoint; at.Count == 0 {
+			return nil
+		}
+		// Another command may have ended the round, and so deleted what was staged.
+		if now, err := r.take(ctx, shards[i], nil); err != nil || now.Replayed.ReplayPoint != at {
+			return cmp.Or(err, load.ErrMoved)
+		}
+		return retry.Final(fmt.Errorf("shard %d was left amid some changes, as by the command of release 0.6.0, and nothing shows that the archive still has them in that order; take a new cluster", shards[i]))
+	})
+	return ended.Load(), err
+}
+
+// provenWindow is window for entries that go on from those which the shards have replayed. A standby can be
+// opened after any round, so each of its rounds must also end with every value.
+func (r *replay) provenWindow(ctx context.Context, at store.ReplayPoint, limit int64, last uint64) (records format.Period, entries []*format.Entry, err error) {
+	var (
+		p     format.Proof
+		known []*format.Entry
+	)
+	// A backup needs no entry from before its cut.
+	if at.Entry > r.base.Number+1 {
+		if known, err = r.archive.Entries(ctx, &p, at.Entry-2, at.Entry-1); err != nil {
+			return records, nil, err
+		}
+		if err := r.checkDone(ctx, known[0], at.From); err != nil {
+			return records, nil, err
+		}
+	}
+	if records.From = at.From; at.From == 0 {
+		records = r.base.UpTo(0)
+	}
+	if records.Before, entries, err = r.window(ctx, &p, at, limit, last); err == nil {
+		err = r.checkSeals(records, append(known, entries...))
+	}
+	for i := 0; err == nil && r.staging != nil && i < len(entries); i++ {
+		err = p.ReadValues(ctx, r.archive, records, entries[i])
+	}
+	if err != nil {
+		return records, nil, err
+	}
+	return records, entries, p.CheckValues()
+}
+
+// checkDone needs no seal: the entries that the shards are done with have nothing after their time.
+func (r *replay) checkDone(ctx context.Context, last *format.Entry, time int64) (err error) {
+	later := format.Period{From: time, Before: changes.Now}
+	for e := last; err == nil; e, err = r.archive.Entry(ctx, e.Number-1) {
+		if e.Through > time || len(later.SectionsOf(e)) > 0 {
+			return errRewritten(time)
+		} else if e.Latest() < time || e.Number <= r.base.Number+1 {
+			return nil
+		}
+	}
+	if errors.As(err, new(format.LostEntry)) {
+		return nil
+	}
+	return err
+}
+
+// checkSeals covers the shards whose points lie in a round, or at its ends.
+func (r *replay) checkSeals(round format.Period, entries []*format.Entry) error {
+	for _, o := range r.origins {
+		to, seal := o.Replayed.To, bookmarkOf(o.Replayed.ReplayPoint).seal
+		if seal != 0 && round.From <= to && to <= round.Before && !slices.ContainsFunc(entries, func(e *format.Entry) bool { return sealOf(e) == seal }) {
+			return errRewritten(to)
+		}
+	}
+	return nil
+}
+
+// proveUnsealed checks what release 0.6.0 may have replayed into a standby, as far as the archive still has it.
+func (r *replay) proveUnsealed(ctx context.Context) error {
+	lead := r.lead()
+	if lead.To == 0 || bookmarkOf(lead).seal != 0 {
+		return nil
+	}
+	// Pruning keeps all entries after the oldest backup.
+	numbers, err := r.archive.NumbersIn(ctx, format.BasesFolder)
+	i, _ := slices.BinarySearch(numbers, r.base.Number)
+	if err != nil || i == len(numbers) || numbers[i] >= lead.Entry {
+		return err
+	}
+	after, replayed := numbers[i], format.Period{Before: lead.To}
+	if b, err := r.archive.ReadBase(ctx, r.base.Number); err == nil {
+		replayed = b.UpTo(lead.To)
+	} else if !retry.IsMarkedFinal(err) {
+		return err
+	}
+	last, err := r.archive.LastNumber(ctx)
+	if err != nil {
+		return err
+	}
+	return r.archive.ProveRemains(ctx, after, last, replayed)
+}

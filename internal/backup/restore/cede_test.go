@@ -1,0 +1,141 @@
+package restore_test
+
+import (
+	"errors"
+	"io"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/catena"
+	"example.com/catena/internal/backup/restore"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
+)
+
+const hasCeded = "a standby has been promoted in this cluster's place"
+
+// demandCeded tries partitions of all shards.
+func (s *site) demandCeded(t *testing.T) {
+	t.Helper()
+	for _, partition := range strings.Fields("a b c d e f g h") {
+		_, read := s.client.Get(t.Context(), partition, "k")
+		_, write := s.client.Commit(t.Context(), catena.NewTxn(partition).Add("k", 1))
+		for _, err := range []error{read, write} {
+			if !errors.Is(err, catena.ErrRetryable) || !strings.Contains(err.Error(), hasCeded) {
+				t.Fatalf("a call in %s ends with %v", partition, err)
+			}
+		}
+	}
+}
+
+func TestAPromotionClosesTheOldClusterUntilItIsTakenBack(t *testing.T) {
+	testcluster.Parallel(t)
+	old, dir, archiver := archived(t, 2)
+	s := newSite(t)
+	s.follow(dir)
+	ticks, _ := old.tick()
+	old.run("freeze")
+	archiver.stop()
+	s.run("promote", dir)
+	old.demandCeded(t)
+	old.run("freeze")
+	old.refuses(hasCeded, "thaw")
+	old.refuses(hasCeded, "thaw", "--without-restore")
+	old.KillAll()
+	old.restart(t)
+	old.demandCeded(t)
+
+	for _, command := range [][]string{{"export", "-"}, {"changes", "clock"}} {
+		if out := old.run(command...); !strings.Contains(out, "ticks") {
+			t.Errorf("%v of the old cluster gives %q", command, out)
+		}
+	}
+	salvaged, copied := newSite(t), t.TempDir()
+	old.run("backup", copied)
+	if salvaged.run("restore", copied); salvaged.ticks() != ticks {
+		t.Errorf("a backup of the old cluster has %d ticks of %d", salvaged.ticks(), ticks)
+	}
+
+	old.run("thaw", "--take-back")
+	old.spawn("backup", "--follow", dir).endsWith("has been taken back")
+	if now, _ := old.tick(); now != ticks+1 {
+		t.Errorf("the old cluster goes on with %d ticks after %d", now, ticks)
+	}
+}
+
+func (s *site) restart(t *testing.T) {
+	for _, p := range append(s.Members(), s.Nodes()...) {
+		check(t, p.Start())
+	}
+	check(t, s.WaitUp(t.Context()))
+	s.run("wait")
+}
+
+func TestAThawSinceTheProofFailsThePromotion(t *testing.T) {
+	testcluster.Parallel(t)
+	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2})
+	old.run("wait")
+	old.run("freeze")
+	cede := restore.InquireAfter(t, old.heads())
+	old.run("thaw")
+	old.commit(catena.NewTxn("p").Add("gold", 1))
+	old.run("freeze")
+	if err := cede(); err == nil || !strings.Contains(err.Error(), "has not ceded") {
+		t.Fatalf("the cluster has a write that no proof covers, and the promotion gets %v", err)
+	}
+}
+
+func TestTheArchiverOfAClusterThatReturnsHasItCede(t *testing.T) {
+	testcluster.Parallel(t)
+	old, dir, archiver := archived(t, 2)
+	s := newSite(t)
+	s.follow(dir)
+	archiver.end(syscall.SIGKILL)
+	old.KillAll()
+	s.run("promote", dir, "--accept-loss")
+	old.restart(t)
+	old.spawn("backup", "--follow", dir).endsWith("has ceded its place")
+	old.demandCeded(t)
+	old.run("retire", old.client.ClusterID())
+}
+
+func TestAStandbyCedesToALaterOne(t *testing.T) {
+	testcluster.Parallel(t)
+	old, dir, archiver := archived(t, 1)
+	first, second := newSite(t), newSite(t)
+	first.follow(dir)
+	second.follow(dir)
+	old.run("freeze")
+	archiver.stop()
+	first.run("promote", dir)
+	first.run("freeze")
+	second.run("promote", dir, "--accept-loss")
+	first.demandCeded(t)
+	second.run("freeze")
+	first.refuses("in this one's place", "promote", dir, "--accept-loss")
+	second.run("thaw")
+}
+
+func TestAShardStaysCededWithoutItsData(t *testing.T) {
+	testcluster.Parallel(t)
+	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	s.run("wait")
+	s.run("freeze")
+	check(t, restore.InquireAfter(t, s.heads())())
+	eventually(t, "the service has heard of it", func() bool {
+		status, err := s.Status(t.Context())
+		return err == nil && status.Shards[0].LastCeded
+	})
+	node := s.Nodes()[0]
+	node.Kill()
+	check(t, errors.Join(os.RemoveAll(node.Dir), node.Start(), s.WaitUp(t.Context())))
+	eventually(t, "the loss is accepted", func() bool {
+		_, code := s.command("", io.Discard, "accept-loss", "0")
+		return code == 0
+	})
+	s.run("wait")
+	s.refuses(hasCeded, "thaw")
+	s.demandCeded(t)
+}

@@ -1,0 +1,19 @@
+package restore
+
+import (
+	"context"
+	"time"
+
+	"example.com/catena/internal/backup/control"
+	"example.com/catena/internal/backup/protocol"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/storage/store"
+)
+
+// PostLockStep makes one attempt.
+func PostLockStep(ctx context.Context, c *control.Cluster, partition string, step *store.LockStep) error {
+	client := c.Network.HTTPClient()
+	defer client.CloseIdleConnections()
+	step.Partition = []byte(partition)
+	return c.Post(ctx, client, c.Owners().Locate(cluster.HashOf(partition)), store.EncodeStep(step, time.Now()), new(protocol.RestoreAnswer))
+}

@@ -1,0 +1,145 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"example.com/catena/internal/backup/format"
+	"example.com/catena/internal/backup/protocol"
+	"example.com/catena/internal/backup/retry"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/replication/replica"
+	"example.com/catena/internal/storage/store"
+)
+
+func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
+	var shard cluster.ShardID
+	if !transport.Number(w, r, "shard", &shard) {
+		return
+	}
+	m := s.Newest()
+	if m == nil {
+		http.Error(w, noMap, http.StatusServiceUnavailable)
+		return
+	}
+	if int(shard) >= len(m.Shards) {
+		http.Error(w, fmt.Sprintf("there is no shard %d", shard), http.StatusBadRequest)
+		return
+	}
+	if err := wire.CheckSender(r.Header); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	if r.ContentLength < 0 || r.ContentLength > maxStep {
+		http.Error(w, fmt.Sprintf("a step of a restore needs a stated length of at most %d bytes", maxStep), http.StatusBadRequest)
+		return
+	}
+	if !s.room.beginStep(r.Context(), shard) {
+		return
+	}
+	defer s.room.endStep(shard)
+	lease := s.Replicas.Ledger.LargeWrites.Lease()
+	defer lease.Release()
+	// Freezes and thaws must get through, whatever large writes pause.
+	if r.ContentLength > protocol.MaxSwitch && lease.Await(r.Context(), copiesOfStep*int(r.ContentLength)) != nil {
+		return
+	}
+	// A sender that falls silent must not keep its place.
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(retry.CallTimeout))
+	payload := make([]byte, r.ContentLength)
+	if _, err := io.ReadFull(r.Body, payload); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	step, err := store.DecodeStep(payload)
+	if load, ok := step.(interface {
+		CheckHome(cluster.ShardID, cluster.Owners) error
+	}); ok {
+		err = load.CheckHome(shard, m.Owners())
+	}
+	if err != nil {
+		http.Error(w, "the step of the restore is refused: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	switch step := step.(type) {
+	case *store.Replay:
+		s.auditRarely(r.Context(), "replay", "shard", shard)
+	case *store.LockStep:
+		if step.Act == store.GiveUpLock {
+			transport.Audit(r.Context(), "reopen", "partition", string(step.Partition))
+		} else {
+			s.auditRarely(r.Context(), "restore-partition", "partition", string(step.Partition))
+		}
+	case *store.Rewrite:
+		s.auditRarely(r.Context(), "restore-partition", "partition", string(step.Partition))
+	default:
+		transport.Audit(r.Context(), auditName(step), "shard", shard)
+	}
+	if step, is := step.(*store.Switch); is && step.Kind != store.Freeze && step.Kind != store.Cede {
+		end, err := s.BeginThaw()
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		defer end()
+	}
+	if r.URL.Query().Has(protocol.ClaimParameter) {
+		transport.Audit(r.Context(), "open-lost-ranges", "on", fmt.Sprint("shard ", shard))
+		if _, err := s.Replicas.OrderMove(r.Context(), shard, replica.MoveOrder{OpenLost: true}); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+	}
+	// The step keeps its place and its memory for as long as the chain has it.
+	after, err := s.Replicas.Commit(context.WithoutCancel(r.Context()), shard, step)
+	if errors.Is(err, store.ErrOvertaken) || errors.Is(err, store.ErrOldRestore) {
+		http.Error(w, err.Error(), http.StatusConflict)
+		return
+	} else if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	if o := after.Origin; o.Stage == store.Restoring {
+		s.noteTime(&s.replayed, o.Replayed.From)
+	} else {
+		s.replayed.Store(0)
+	}
+	answer := protocol.RestoreAnswer{Origin: after.Origin, Speaks: protocol.Speaks{Format: format.Newest}, Locks: &after.Locks}
+	for _, o := range after.Ranges {
+		answer.Shards = max(answer.Shards, int(o.Shard)+1)
+	}
+	transport.WriteJSON(w, answer)
+}
+
+func auditName(step store.Record) string {
+	switch step := step.(type) {
+	case *store.BeginRestore:
+		return "begin-restore"
+	case *store.LoadRows, *store.Redecide:
+		return "restore"
+	case *store.SetSlot:
+		return "release-archive"
+	case *store.StopReplay:
+		return "promote"
+	case *store.FinishRestore, *store.FinishReplay:
+		return "finish-restore"
+	case *store.Switch:
+		switch step.Kind {
+		case store.Freeze:
+			return "freeze"
+		case store.Cede:
+			return "cede"
+		case store.TakeBack:
+			return "take-back"
+		}
+		return "thaw"
+	}
+	// An empty step only asks for the shard's access.
+	return "probe"
+}
