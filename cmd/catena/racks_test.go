@@ -66,9 +66,9 @@ func TestOneRackOfThreeAcknowledgesNothing(t *testing.T) {
 	for _, partition := range partitions {
 		s.prints("6\n", "add", partition, "gold", "1")
 	}
-	if text := s.ok("status"); !strings.Contains(text, "4 shards span fewer racks than they should") {
-		t.Errorf("the status says:\n%s", text)
-	}
+	// A chain that is giving node2 its share of the heads is listed as changing instead.
+	const crowded = "4 shards span fewer racks than they should"
+	testcluster.Await(s.ctx, t, "the status says that "+crowded, func() bool { return strings.Contains(s.ok("status"), crowded) })
 	testcluster.Kill(nodesIn(c, "rack1")...)
 	for _, p := range nodesIn(c, "rack2", "rack3") {
 		s.must(p.Start())

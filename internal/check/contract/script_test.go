@@ -232,7 +232,7 @@ func TestScripts(t *testing.T) {
 				t.Parallel()
 				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 				defer cancel()
-				if err := follow(ctx, t, shared, call, steps, nil); err != nil {
+				if err := follow(ctx, t, shared, call, steps, &sharedCalls); err != nil {
 					t.Fatal(err)
 				}
 			})

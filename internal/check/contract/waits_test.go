@@ -30,13 +30,11 @@ type waits struct {
 	longEnded time.Time
 }
 
+// sharedCalls is for the shared cluster.
+var sharedCalls waits
+
 // attempt makes a call. It also reports whether the gateway turned it away for a reason that the calls' times bear out.
-// A nil waits excuses nothing.
 func (w *waits) attempt(ctx context.Context, via caller, call string, request []byte) (reply []byte, turnedAway bool, err error) {
-	if w == nil {
-		reply, err = via(ctx, call, request)
-		return reply, false, err
-	}
 	w.mu.Lock()
 	began := time.Now()
 	w.begun = append(w.begun, began)

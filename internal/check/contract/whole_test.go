@@ -66,7 +66,7 @@ func TestAPageOrCountIsWholeUnlessTheReadIsPaged(t *testing.T) {
 			{"read", `{"scan":[{"count":true,"limit":100,"partition":"` + p + `"}]}`, `{"pages":[{"count":"100"}]}`},
 			{"read", `{"scan":[{"count":true,"partition":"` + p + `"}],"paged":true}`, ok},
 		}
-		if err := follow(ctx, t, shared, via, steps, nil); err != nil {
+		if err := follow(ctx, t, shared, via, steps, &sharedCalls); err != nil {
 			t.Errorf("%s: %v", door, err)
 		}
 	}
