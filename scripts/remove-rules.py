@@ -92,7 +92,7 @@ RULES = {
     "consumer-finds-its-arrival": (STORE + "feed/places.go", " && h.After == p.Version", ""),
     "guest-knows-lost-commit": (STORE + "trace.go", "return splitByLoss", "return nil"),
     "end-leaves-mark": (STORE + "namedid.go", "\t\tx.addMark(r, m)\n", ""),
-    "erasure-leaves-mark": (STORE + "mark.go", "\tx.log(&row)\n", ""),
+    "erasure-leaves-mark": (STORE + "mark.go", "\tx.log(&namedID{partition, markName(name), markValue(m)})\n", ""),
     "id-is-kept": (STORE + "namedid.go", "wire.Deadline(max(r.Keep, wire.LeastKeep))", "wire.Deadline(r.Keep)"),
     "call-ahead-is-fenced": (STORE + "namedid.go", "if r.beginsAfter(r.keptUntil) {", "if false {"),
     "replay-ahead-is-fenced": (STORE + "namedid.go", "return x.fenceReplay(r, row.Deadline)", "return nil"),

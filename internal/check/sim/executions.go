@@ -80,7 +80,7 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 	if d.isClosedTo(x.after, a.request, &got) {
 		return
 	}
-	if got.Status == wire.Retryable && (d.mayWait(a.request, &got) || awaitsLevel(x, now, a.request)) {
+	if got.Status == wire.Retryable && d.mayWait(a.request, &got) {
 		return
 	}
 	if a.id == 0 {

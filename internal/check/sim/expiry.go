@@ -7,16 +7,12 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/txn"
 )
 
 func (w *world) trueTime() wire.Deadline { return wire.Deadline(origin.Add(w.now).UnixMilli()) }
-
-// mayExpire reports whether a client may give keys of the shard deadlines.
-func (w *world) mayExpire(s *shard) bool { return w.expiring && s.newest().level > release.Level0 }
 
 // drawLifetimes returns changes of letters, which other transactions put, delete and guard too.
 func (w *world) drawLifetimes() (b body) {
@@ -30,12 +26,6 @@ func (w *world) drawLifetimes() (b body) {
 			wire.Op{Code: wire.OpExpireAt, Key: letter, N: pick(r, 0, int64(w.trueTime())+ttl, int64(w.trueTime())-100*ttl)}))
 	}
 	return b
-}
-
-// awaitsLevel reports whether a request sets a deadline at a head that still writes at level 0.
-func awaitsLevel(x *execution, now *store.Now, r *wire.Request) bool {
-	ops, _, _ := r.Parse(nil)
-	return max(x.before.level, now.Level) == release.Level0 && slices.ContainsFunc(ops, func(op wire.Op) bool { return op.Code.SetsDeadline() })
 }
 
 // hearMembers tells a head how its clock differs from the members'. In runs without expiry, they are all wrong together.

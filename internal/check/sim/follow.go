@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store"
@@ -57,7 +56,7 @@ func (d *database) followEntry(x *execution, replies []answered, now *store.Now,
 		if v := x.after.verdict(a.id); len(a.request.Name) > 0 && v != nil && v.row.Bytes == nil {
 			v.row, rows = rows[0], rows[1:]
 		}
-		if entry.Level > release.Level0 && recorded > x.after.version {
+		if recorded > x.after.version {
 			// A refusal takes a version too, for its place in the feed or among the named IDs.
 			x.takeVersion(recorded, now)
 		}
@@ -101,7 +100,7 @@ func (d *database) followPending(x *execution, now *store.Now, r *store.RecordDe
 	if whole.request == nil || at < whole.at {
 		d.failf("%v applies a part in %s at the time %d, by which no head has decided it", d.peer, r.Partition, at)
 	}
-	d.checkPaidOnce(x, r.Partition, whole.request, max(x.before.level, now.Level))
+	d.checkPaidOnce(x, r.Partition, whole.request)
 	part := changesIn(whole.request, bytes.Clone(r.Partition))
 	if outcome := x.after.commit(part, now.Issuer, r.Version); outcome.Status != wire.Applied {
 		d.failf("%v applies a part in %s that now has the outcome %+v", d.peer, r.Partition, outcome)

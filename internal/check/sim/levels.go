@@ -70,7 +70,7 @@ func (p *process) checkStores(level release.Level, what string) {
 
 // checkPayloads spares the runs that have only one level the decoding.
 func (p *process) checkPayloads(check func(*process, release.Level, string), payloads ...[]byte) {
-	if p.node.disk.levels.Pinned == release.Highest || p.everLevels.InForce == release.Level0 {
+	if p.node.disk.levels.Pinned == release.Highest {
 		return
 	}
 	for _, payload := range payloads {

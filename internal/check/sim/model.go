@@ -111,7 +111,7 @@ func (s *state) write(id requestID, call *wire.Request, now *store.Now, free fre
 	switch first := s.verdict(id); {
 	case free.expired:
 	case first != nil:
-		if outcome = first.replayFor(call); outcome.Replay && call.Kind != wire.KindPeek && level >= release.Level2 {
+		if outcome = first.replayFor(call); outcome.Replay && call.Kind != wire.KindPeek {
 			s.noteTold(id, callerOf(call))
 		}
 		return outcome

@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -64,7 +63,7 @@ func (w *world) drawCallWith(name reusedName) *wire.Request {
 	default:
 		ops(add(mint, -1), add(gold(0), 1)).encodeInto(r)
 	}
-	if w.shardOf(r.Partition).newest().level == release.Level0 || w.chance(0.03) {
+	if w.chance(0.03) {
 		return r
 	}
 	wrong := pick(w.random, 0, 0, 0, pick(w.random, -2*time.Second, -300*ms, 300*ms, 2*time.Second, 59*time.Second, 61*time.Second))
@@ -115,7 +114,7 @@ func (r *replica) beginAgain(a *attempt, reply []byte) {
 func (w *world) forget(name reusedName) {
 	first := name.first()
 	listed := w.shardOf(first.Partition).newest()
-	if v := listed.verdict(name.id); v != nil && len(first.Name) > 0 && listed.level >= release.Level2 {
+	if v := listed.verdict(name.id); v != nil && len(first.Name) > 0 {
 		w.sendAttempts(name, &wire.Request{Kind: wire.KindForgetID, Partition: first.Partition, Name: first.Name, Began: int64(listed.time), Verdict: new(v.row)})
 	}
 }

@@ -47,8 +47,6 @@ type use struct {
 type departure struct {
 	// A call that began before at is a repeat.
 	at int64
-	// fenced is false below level 2, where only the call that made the outcome is sure not to run again.
-	fenced bool
 }
 
 // isRepeat reports whether a call is from before the departure of this use, or of an earlier one. v may be nil.
@@ -56,7 +54,7 @@ func (v *verdict) isRepeat(c caller) bool {
 	for ; v != nil; v = v.earlier {
 		made, dated := c == callerOf(v.call), c != caller{}
 		sameCall := func(other caller) bool { return other.began == c.began }
-		if g := v.gone; g != nil && (made && dated || g.fenced && (sameCall(callerOf(v.call)) || dated && (c.began < g.at || slices.ContainsFunc(v.told, sameCall)))) {
+		if g := v.gone; g != nil && (made && dated || sameCall(callerOf(v.call)) || dated && (c.began < g.at || slices.ContainsFunc(v.told, sameCall))) {
 			return true
 		}
 	}
@@ -66,7 +64,7 @@ func (v *verdict) isRepeat(c caller) bool {
 // mayAnswerRepeat reports whether a call from before an earlier departure may get the outcome of this use.
 // A plain resolve asks for just that.
 func (v *verdict) mayAnswerRepeat(r *wire.Request) bool {
-	return callerOf(r) == caller{} && r.Kind == wire.KindResolve || !v.earlier.gone.fenced
+	return callerOf(r) == caller{} && r.Kind == wire.KindResolve
 }
 
 // mayTurnAway reports whether a call's time lets a shard say that it cannot tell, with or without an offer.
@@ -103,7 +101,7 @@ func (d *database) checkName(x *execution, a *attempt, now *store.Now, got *wire
 	switch {
 	case got.Status == wire.Retryable:
 		pastEnd := live != nil && live.row.Deadline.Before(wire.Deadline(r.Began+1))
-		if level := max(x.before.level, now.Level); !(level == release.Level0 && r.Began != 0 || cannotRecord && (pastEnd || r.Kind.EditsID())) {
+		if !cannotRecord || !pastEnd && !r.Kind.EditsID() {
 			return false
 		}
 	case r.Kind == wire.KindForgetID:
@@ -173,7 +171,7 @@ func (d *database) depart(x *execution, entry *store.Description, id requestID, 
 	v, at := *x.after.lastUse(id), int64(entry.Time)
 	v.barredUntil = max(v.barredUntil, at+barred.Milliseconds()+1, d.latestBegan[d.shard.request(id)]+1)
 	v.offersFrom, d.latestFence = max(v.offersFrom, at+1), max(d.latestFence, v.barredUntil)
-	gone := departure{at - 1, entry.Level >= release.Level2}
+	gone := departure{at - 1}
 	if v.gone != nil {
 		gone.at = v.gone.at
 	} else if v.row.Deadline != 0 {

@@ -59,7 +59,7 @@ func (w *world) drawRequest(s *shard) requestID {
 	id := s.newRequest()
 	r := s.requests[id-1]
 	r.Kind, r.Partition = pick(w.random, wire.KindCommit, wire.KindCommit, wire.KindUpdate), w.drawPartition(s)
-	if w.mayExpire(s) && w.chance(0.3) {
+	if w.expiring && w.chance(0.3) {
 		w.drawLifetimes().encodeInto(r)
 	} else if w.chance(w.spanning) {
 		w.drawSpanning(r)

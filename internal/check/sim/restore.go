@@ -10,7 +10,6 @@ import (
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/txn"
@@ -53,7 +52,7 @@ func (w *world) keepRestoring() {
 		killedAt: w.now + pick(w.random, forever, forever, w.upTo(w.restoreGap)), impatientAt: w.now + w.upTo(pick(w.random, 20*w.hop, time.Second, time.Second)),
 	}
 	switch r.lock.Owner = w.random.Uint64(); {
-	case s.newest().level < release.Level2 || r.then.isClosed(partition) || !w.owns(s, r.then, cluster.HashOfBytes(partition)):
+	case r.then.isClosed(partition) || !w.owns(s, r.then, cluster.HashOfBytes(partition)):
 	case w.chance(0.1):
 		r.giveUp(func(store.Lock) bool { return true })
 	default:

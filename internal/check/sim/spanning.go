@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -172,7 +171,7 @@ type settled struct {
 }
 
 // checkPaidOnce sees that a guest makes the changes of a call only once, even if the home has lost the first outcome.
-func (d *database) checkPaidOnce(x *execution, guest []byte, call *wire.Request, level release.Level) {
+func (d *database) checkPaidOnce(x *execution, guest []byte, call *wire.Request) {
 	if len(changesIn(call, guest).Ops) == 0 {
 		return
 	}
@@ -182,9 +181,7 @@ func (d *database) checkPaidOnce(x *execution, guest []byte, call *wire.Request,
 			d.failf("%v applies a second part in %s of the call %+v with the ID %x %x of %s", d.peer, guest, callerOf(c), c.Name, c.Expiring, c.Partition)
 		}
 	}
-	if level >= release.Level2 {
-		x.after.settled = with(x.after.settled, string(guest), &settled{call, last})
-	}
+	x.after.settled = with(x.after.settled, string(guest), &settled{call, last})
 }
 
 // retryLost repeats the decisions among some lost entries, once their shard is open again.

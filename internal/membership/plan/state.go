@@ -70,12 +70,7 @@ func CheckSettings(s cluster.Settings) error {
 // NewState returns version 1 of a cluster with no nodes, whose first placement sets its level. The settings must
 // pass CheckSettings.
 func NewState(id cluster.ID, settings cluster.Settings) *State {
-	return NewStateAt(id, settings, release.Level0)
-}
-
-// NewStateAt is NewState for a cluster that has that level from the start.
-func NewStateAt(id cluster.ID, settings cluster.Settings, level release.Level) *State {
-	s := &State{binding: cluster.Binding{Cluster: id, Settings: settings}, version: 1, levels: release.At(level)}
+	s := &State{binding: cluster.Binding{Cluster: id, Settings: settings}, version: 1}
 	for i := range settings.Shards {
 		shard := cluster.ShardID(i)
 		s.shards.put(shard, &ShardRecord{Config: cluster.Config{Shard: shard}}, s.version)

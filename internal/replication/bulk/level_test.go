@@ -11,21 +11,21 @@ import (
 func TestNothingIsCopiedIntoAFolderOfALowerLevel(t *testing.T) {
 	t.Parallel()
 	// It has a header and no record.
-	entry := cluster.Entry{Position: cluster.Position{Epoch: 1, Seq: 1}, Payload: []byte{2, 1, 0, 0, 0}}
-	if level := store.LevelOf(entry.Payload); level != release.Level1 {
+	entry := cluster.Entry{Position: cluster.Position{Epoch: 1, Seq: 1}, Payload: []byte{2, 3, 0, 0, 0}}
+	if level := store.LevelOf(entry.Payload); level != release.Level3 {
 		t.Fatalf("the entry has level %d", level)
 	}
 	n := newSource(t, entry)
 	n.readLog = func(cluster.ShardID, cluster.Span) ([]cluster.Entry, error) { return []cluster.Entry{entry}, nil }
 	n.disk = func() *cluster.Disk { return new(cluster.Disk) }
-	for _, level := range []release.Level{release.Level0, release.Level1} {
+	for _, level := range []release.Level{release.Level2, release.Level3} {
 		c := clientOf(t, n.mux)
 		c.levels = func() release.Levels { return release.Levels{Pinned: level} }
-		if _, err := c.Entries(t.Context(), source, 0, cluster.Span{First: 1, Last: 1}); (err == nil) != (level == release.Level1) {
+		if _, err := c.Entries(t.Context(), source, 0, cluster.Span{First: 1, Last: 1}); (err == nil) != (level == release.Level3) {
 			t.Errorf("entries for a folder of level %d: %v", level, err)
 		}
 		stream, _, err := c.Snapshot(t.Context(), source, 0, 1)
-		if (err == nil) != (level == release.Level1) {
+		if (err == nil) != (level == release.Level3) {
 			t.Errorf("a snapshot for a folder of level %d: %v", level, err)
 		}
 		if err == nil {

@@ -3,7 +3,6 @@ package cross
 import (
 	"time"
 
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -65,10 +64,7 @@ type announcement struct {
 func (t *Turn) Crosses() bool { return t.crossing != nil }
 
 // Begin sends each guest its part of a call.
-func (h *Head) Begin(t *Turn, call *Whole, fenced int64, level release.Level) {
-	if level < release.Level2 {
-		fenced = 0
-	}
+func (h *Head) Begin(t *Turn, call *Whole, fenced int64) {
 	guests := call.Partitions[1:]
 	if t.spare == nil {
 		t.spare = new(crossing)
@@ -82,7 +78,7 @@ func (h *Head) Begin(t *Turn, call *Whole, fenced int64, level release.Level) {
 		a := &c.attempts[i]
 		a.turn, a.request, a.share = t, call.appendPart(room, i+1), call.Share(i+1)
 		a.partition, room = wire.PartitionOf(a.request), a.request[len(a.request):]
-		if h.charge(t, len(a.request)); call.Request.Kind == wire.KindRead && level >= release.Level2 {
+		if h.charge(t, len(a.request)); call.Request.Kind == wire.KindRead {
 			a.room = usualReplies / len(guests)
 		}
 		h.ask(a)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 )
@@ -39,9 +38,6 @@ func isTimedFence(v *wire.Value) bool { return cmp.Or(timesOfFence(v)) != 0 }
 
 // adoptFence is for such a value. row is the one that has its name.
 func (x *execution) adoptFence(r *request, row *wire.Value) error {
-	if err := x.header.level.Allows("importing what IDs leave in other partitions, in copies and after a loss", release.Level2); err != nil {
-		return err
-	}
 	lost, traced, copied := timesOfFence(r.Verdict)
 	// A stand-in for all IDs up to a later time would turn away every new call until then.
 	if latest := x.shardTime() + ids.MostAhead; lost > latest || copied > latest+1 && bytes.Equal(r.Name, standInName(r.Partition, nil)) {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"reflect"
 	"slices"
 	"strings"
@@ -43,7 +42,7 @@ func rowsOfLevel2() map[string]Row {
 		"Life":       hold(held.Append(nil)),
 		"a lock":     hold(cross.EncodeLock(partition, firstLockTicket, 0, Lock{}.append(nil))),
 		"a trace":    named(namedTrace(held.Life)),
-		"a mark":     named(markValue(ids.Erasure(clockAt(startClock.Wall)), release.Level2)),
+		"a mark":     named(markValue(ids.Erasure(clockAt(startClock.Wall)))),
 		"an undoing": named(Tombstone(partition, id[:], time.Hour).Value),
 		"a stand-in": named(StandIn(partition, id[:], nil, time.Hour).Value),
 	}
@@ -54,27 +53,23 @@ func TestEachFieldOfAForeignRowHasALevel(t *testing.T) {
 		for field := range kind.Fields() {
 			level := slices.IndexFunc(levels[:], func(names string) bool { return slices.Contains(strings.Fields(names), field.Name) })
 			if _, tried := rowsOfLevel2()[field.Name]; field.IsExported() && (level < 0 || level > int(release.Level1) && !tried) {
-				t.Errorf("%v.%s has no stated level, or no row shows that level 1 refuses it", kind, field.Name)
+				t.Errorf("%v.%s has no stated level, or no row shows that it needs it", kind, field.Name)
 			}
 		}
 	}
 }
 
-func TestAShardLogsNoForeignRowAboveItsLevel(t *testing.T) {
-	for level, want := range map[release.Level]error{release.Level1: release.ErrLevel, release.Level2: nil} {
-		r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
-		r.clock.Level = level
-		for name, row := range rowsOfLevel2() {
-			space := map[RowKind]byte{NamedIDRow: NamedIDSpace, HoldRow: HoldSpace}[row.Kind]
-			record := changes.Record{Cause: changes.Internal, Partition: row.Partition, Changes: []changes.Change{{Space: space, Key: row.Name, Value: row.Value}}}
-			for _, step := range []Record{&LoadRows{Rows: row.Append(nil)}, &Replay{Records: new(changes.Run).Append(nil, 1, 0, record.AppendBody(nil))}} {
-				step = must(DecodeStep(EncodeStep(step, r.clock.Wall)))
-				if want == nil {
-					r.commitRecords(step)
-				} else if _, err := r.ExecuteRecord(step, r.now()); !errors.Is(err, want) {
-					t.Fatalf("%s in a %T gives %v", name, step, err)
-				}
-			}
+func TestAShardTakesTheForeignRowsOfLevel2(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+	r.clock.Level = release.Level2
+	for name, row := range rowsOfLevel2() {
+		if row.Needs() != release.Level2 {
+			t.Errorf("%s needs level %d", name, row.Needs())
+		}
+		space := map[RowKind]byte{NamedIDRow: NamedIDSpace, HoldRow: HoldSpace}[row.Kind]
+		record := changes.Record{Cause: changes.Internal, Partition: row.Partition, Changes: []changes.Change{{Space: space, Key: row.Name, Value: row.Value}}}
+		for _, step := range []Record{&LoadRows{Rows: row.Append(nil)}, &Replay{Records: new(changes.Run).Append(nil, 1, 0, record.AppendBody(nil))}} {
+			r.commitRecords(must(DecodeStep(EncodeStep(step, r.clock.Wall))))
 		}
 	}
 }

@@ -50,11 +50,9 @@ func (m *meta) carry(c Carried) {
 }
 
 // putIn is for the release of a range.
-func (c Carried) putIn(m *move.Message, level release.Level) {
+func (c Carried) putIn(m *move.Message) {
 	m.Version, m.Edge, m.Time, m.Earliest = c.Version, int64(c.Edge), int64(c.Time), int64(c.Earliest)
-	if level >= release.Level2 {
-		m.Inherited, m.Resumed, m.Copied, m.Lost = c.Inherited, int64(c.Resumed), int64(c.Copied), int64(c.Lost)
-	}
+	m.Inherited, m.Resumed, m.Copied, m.Lost = c.Inherited, int64(c.Resumed), int64(c.Copied), int64(c.Lost)
 }
 
 func carriedIn(m *move.Message) Carried {

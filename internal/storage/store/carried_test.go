@@ -47,7 +47,7 @@ func TestEachPathKeepsWhatItIsSaidTo(t *testing.T) {
 	source := meta{level: release.Highest, version: 900, time: later, horizon: ids.Horizon{Edge: 800}, earliest: later - 1, inherited: 700, resumed: 500, copied: 400, lost: loss{before: 300}}
 
 	acquire, moved := Move{Message: move.Message{Verb: move.Acquire, From: 1}}, meta{level: release.Highest}
-	source.carried().putIn(&acquire.Message, release.Highest)
+	source.carried().putIn(&acquire.Message)
 	acquire.decode(new(wire.NewDecoder(acquire.append(nil))))
 	acquire.apply(&entryReader{meta: &moved, version: 1})
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 )
@@ -92,23 +91,18 @@ func TestCallsThatWaitForAGuestThatIsDownKeepNoOtherKeyInTurn(t *testing.T) {
 
 func TestLargeHoldsOfAHomeThatIsDownLeaveRoomForOthers(t *testing.T) {
 	large := make([]byte, wire.MaxPart-100)
-	for _, op := range []func(string) wire.Op{func(string) wire.Op { return get("world") }, func(key string) wire.Op { return put(key, large) }} {
-		o := newOffice(t)
-		// At this level a read's first hold has its reply.
-		o.clock.Level = release.Level1
-		o.begin("p", put("world", large))
-		o.lose = to("down")
-		for i := range 10 {
-			o.begin("down", in("p", op(fmt.Sprint(i))))
-		}
-		o.pass(1500 * time.Millisecond)
-		tag := o.begin("home", in("p", put("save", make([]byte, 100<<10))))
-		o.carryAll()
-		o.want(tag, wire.Applied, 0)
-		o.lose = nil
-		o.pass(time.Second)
-		o.wantNothingPending()
+	o := newOffice(t)
+	o.lose = to("down")
+	for i := range 10 {
+		o.begin("down", in("p", put(fmt.Sprint(i), large)))
 	}
+	o.pass(1500 * time.Millisecond)
+	tag := o.begin("home", in("p", put("save", make([]byte, 100<<10))))
+	o.carryAll()
+	o.want(tag, wire.Applied, 0)
+	o.lose = nil
+	o.pass(time.Second)
+	o.wantNothingPending()
 }
 
 func TestTheLosersOfARaceForAGuestsKeyFailTogether(t *testing.T) {

@@ -53,9 +53,6 @@ func (h *entryHeader) append(b []byte) []byte {
 
 // appendTag begins a record. version is zero if it takes none.
 func (h *entryHeader) appendTag(payload []byte, kind recordKind, version wire.Version) []byte {
-	if h.level == release.Level0 {
-		return payload
-	}
 	return binary.AppendUvarint(append(payload, byte(kind)), uint64(max(version, h.base)-h.base))
 }
 

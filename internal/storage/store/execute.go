@@ -219,7 +219,7 @@ func (x *execution) begin() {
 	last := x.overlay.begin(&x.applied)
 	mustFollow(x.now.At, last.position, "executed")
 	x.clock = clockAt(x.now.Wall)
-	x.header = entryHeader{level: max(last.level, x.now.Level), time: max(last.time, x.now.confirmed(), clockAt(x.now.Stamp)), clock: x.clock, base: last.version}
+	x.header = entryHeader{level: max(last.level, x.now.Level, release.Lowest), time: max(last.time, x.now.confirmed(), clockAt(x.now.Stamp)), clock: x.clock, base: last.version}
 }
 
 func (x *execution) resumeVersions() {

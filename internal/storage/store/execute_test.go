@@ -130,9 +130,9 @@ func TestCallsSeeRecordsThatHaveNotCommitted(t *testing.T) {
 func TestARefusedRecordMakesNoEntry(t *testing.T) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "s")
 	old, full := r.now(), r.now()
-	old.Level, full.Shortage.State = release.Level0, cluster.DiskFull
-	if _, err := r.ExecuteRecord(setGold(1), old); !errors.Is(err, release.ErrLevel) {
-		t.Errorf("at level 0: %v", err)
+	old.Level, full.Shortage.State = release.Level2, cluster.DiskFull
+	if _, err := r.ExecuteRecord(new(SetSlot), old); !errors.Is(err, release.ErrLevel) {
+		t.Errorf("at level 2: %v", err)
 	}
 	if _, err := r.ExecuteRecord(setGold(1), full); !errors.Is(err, full.Shortage) {
 		t.Errorf("on a full disk: %v", err)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/rows"
@@ -74,8 +73,7 @@ type timing struct {
 func (x *execution) readClocks() {
 	now := &x.now
 	x.timing = timing{due: nothingDue, mono: now.Mono}
-	// A node may know of a level before this replica writes at it.
-	if now.Doubt == math.MaxInt64 || x.header.level == release.Level0 {
+	if now.Doubt == math.MaxInt64 {
 		return
 	}
 	if now.Lag >= 0 {

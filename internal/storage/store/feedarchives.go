@@ -54,7 +54,7 @@ const leastLeap = ids.Millis(time.Minute / time.Millisecond)
 // tendArchived logs what the head has heard from the archives' commands, and what those would miss while they are away.
 func (x *execution) tendArchived(heard []changes.Slot) {
 	state, now := &x.overlay.meta.feed, x.header.time
-	if !state.On() || x.header.level < release.Level2 {
+	if !state.On() {
 		return
 	}
 	var (

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
@@ -87,8 +86,7 @@ func (x *execution) hold(r *request, m *cross.Message) error {
 	} else {
 		err = x.stage(part, &held)
 	}
-	// An older home would record such a vote as the outcome of the ID.
-	if err != nil && cross.IsOversize(err) && x.header.level >= release.Level2 {
+	if err != nil && cross.IsOversize(err) {
 		x.reply = cross.AppendOversize(x.reply[:0], err)
 	} else if err != nil {
 		return err

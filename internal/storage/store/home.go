@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/txn"
@@ -34,10 +33,6 @@ func (w *scratch) splitHome(r *request) {
 // awaitVotes returns nil once every guest holds its part and no hold is in the home's way.
 // x.replies then has the guests' replies, behind a place for the home's.
 func (x *execution) awaitVotes(r *request) error {
-	// The node has heard of the level, and its replica is about to.
-	if x.header.level == release.Level0 {
-		return errBusy
-	}
 	if h := x.crossHead(); !h.Has(x.view.call.turn) && (h.Overrun() || h.Size() >= mostPending) {
 		return errBusy
 	}
@@ -76,7 +71,7 @@ func (x *execution) askGuests(r *request, t *cross.Turn) error {
 	if err := x.awaitHolds(r); err != nil {
 		return err
 	}
-	x.head.Begin(t, &x.whole, int64(r.mark.From), x.header.level)
+	x.head.Begin(t, &x.whole, int64(r.mark.From))
 	return errWaits
 }
 

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 )
@@ -86,7 +85,7 @@ func (x *execution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict []by
 	if s.Recorded = row.Bytes != nil; err == nil && s.Recorded {
 		s.Outcome, err = x.outcomeOf(r, &row)
 	}
-	if err == nil && c.Named && x.header.level > release.Level0 && (!s.Recorded || c.BeginsAfter(s.Outcome.End)) {
+	if err == nil && c.Named && (!s.Recorded || c.BeginsAfter(s.Outcome.End)) {
 		r.mark, err = x.markOf(r)
 		s.Mark = r.mark
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -147,33 +146,6 @@ func TestALockEndsOnAFullDisk(t *testing.T) {
 	r.answers(full, b.write(2))
 	r.answers(nil, a.take(), a.step(GiveUpLock))
 	r.wantGold(0)
-}
-
-func TestALockOfLevel1CanBeEndedAtEitherLevel(t *testing.T) {
-	const ticket = firstLockTicket + 77
-	take, end := &Rewrite{Ticket: ticket, Effects: Effects{Partition: []byte("p")}}, &Rewrite{After: ticket, Effects: Effects{Partition: []byte("p")}}
-	locked := func(then release.Level) *replica {
-		r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "s")
-		r.clock.Level = release.Level1
-		r.write(add("gold", 5))
-		r.answers(nil, take)
-		r.chill()
-		r.wantGold(closed)
-		r.clock.Level = then
-		return r
-	}
-	r := locked(release.Level1)
-	r.answers(nil, end)
-	r.wantGold(5)
-
-	r = locked(release.Level2)
-	r.answers(ErrOldRestore, take, end)
-	r.answers(nil, (&locker{r, r.Locks().Closed[0].Lock}).step(GiveUpLock))
-	r.wantGold(0)
-
-	a := &locker{locked(release.Level2), Lock{Owner: 1}}
-	a.r.answers(nil, a.take(), a.write(1), a.open())
-	a.r.wantGold(1)
 }
 
 // Three commands at a time restore the partition to their own number, by way of a negative one. Each step that was ever sent may come again.

@@ -71,7 +71,7 @@ func (m *meta) appendLost(b []byte) []byte {
 func (m *meta) lacksLoss(lostIn cluster.Era) bool { return lostIn != 0 && lostIn != m.lost.era }
 
 func (x *execution) hasNewLoss() bool {
-	return x.overlay.meta.lacksLoss(x.now.LostIn) && x.header.level >= release.Level2
+	return x.overlay.meta.lacksLoss(x.now.LostIn)
 }
 
 // newLoss must be in the first entry with a time, since that replaces the last time which has survived.
@@ -92,9 +92,8 @@ func (x *execution) noteLoss() bool {
 
 // uncheck goes with a record that gives the shard rows which are older than its guests', or none in their place.
 func (x *execution) uncheck() {
-	if x.noteLoss(); x.header.level >= release.Level2 {
-		x.logAs(x.lossSince(wholeHistory, x.overlay.meta.lost.era), 0)
-	}
+	x.noteLoss()
+	x.logAs(x.lossSince(wholeHistory, x.overlay.meta.lost.era), 0)
 }
 
 func (x *execution) lossSince(since ids.Millis, era cluster.Era) Record {

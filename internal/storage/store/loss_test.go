@@ -252,19 +252,6 @@ func TestAnIdleShardLogsItsLossAndStaysEmpty(t *testing.T) {
 	}
 }
 
-func TestACommitFromLevel1PaysItsGuestOnceAfterALoss(t *testing.T) {
-	for _, keep := range []time.Duration{unnamed, 0} {
-		b := newBranches(t)
-		b.home.clock.Level, b.guest.clock.Level = release.Level1, release.Level1
-		began := b.home.clock.Wall
-		b.pays(wire.Applied, "the first call", keep)
-		b.home.clock.Level, b.guest.clock.Level = release.Level2, release.Level2
-		b.recoverHome(t)
-		b.ahead = began.Sub(b.home.clock.Wall)
-		b.pays(wire.TooOld, "its retry", keep)
-	}
-}
-
 func TestOnlyAMarkThatCoversItsCallLiftsATrace(t *testing.T) {
 	b := newBranches(t)
 	b.pays(wire.Applied, "the first use", time.Hour)

@@ -1,15 +1,12 @@
 package store
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 )
@@ -122,28 +119,6 @@ func TestAnUndatedRetryNeverOutlivesItsID(t *testing.T) {
 	})
 }
 
-func TestLevel1LeavesTheMarksThatRelease060Reads(t *testing.T) {
-	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
-	r.clock.Level = release.Level1
-	first, kept := namedAt(r, 0), namedAt(r, 2*time.Hour)
-	r.payAndForget(first, func() {})
-	kept.Name = []byte("kept")
-	r.outcome(kept)
-	check(t, eachRow(encodeCapture(t, r.Capture()), func(row *Row) {
-		if row.isMark() && (!bytes.Equal(row.Name, level1MarkName(first.Partition, first.Name)) || !bytes.Equal(row.Value.Bytes, markVerdict)) {
-			t.Errorf("level 1 has the mark %+v", row)
-		}
-	}))
-	r.clock.Level = release.Level2
-	if o := r.outcome(first); o.Status != wire.TooOld {
-		t.Errorf("after the upgrade a late attempt got %+v", o)
-	}
-	r.wait(2 * time.Minute)
-	r.answersWith(wire.Applied, "a new call", namedAt(r, 0))
-	first.Began--
-	r.answersWith(wire.TooOld, "a call from before the erasure", first)
-}
-
 func TestAVerdictThatIsCutShortIsNotAdopted(t *testing.T) {
 	request := commitAt(startClock.Wall, 1, add("gold", 1))
 	for _, o := range []wire.Outcome{{Status: wire.Applied, Version: 1 << 40, Counters: []int64{1000, 5}}, {Status: wire.Refused, Reason: wire.ReasonCancelled}} {
@@ -171,18 +146,6 @@ func TestARepeatIsNotToldToBeginAgainAfterItsIDCameBack(t *testing.T) {
 	}
 }
 
-func TestLevel1TakesNoRowThatItWouldNotHeed(t *testing.T) {
-	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
-	r.clock.Level = release.Level1
-	partition, id := []byte("p"), uuidAt(r.clock.Wall, 1)
-	for _, value := range []wire.Value{markValue(ids.Erasure(clockAt(r.clock.Wall)), release.Level2), Tombstone(partition, id[:], time.Hour).Value} {
-		load := &LoadRows{Rows: (&Row{NamedIDRow, partition, markName(nil), value}).Append(nil)}
-		if _, err := r.ExecuteRecord(must(DecodeStep(EncodeStep(load, r.clock.Wall))), r.now()); !errors.Is(err, release.ErrLevel) {
-			t.Errorf("loading %q gives %v", value.Bytes, err)
-		}
-	}
-}
-
 func TestACallThatNoErasureCouldFenceGetsNoReplay(t *testing.T) {
 	for _, keep := range []time.Duration{0, time.Hour} {
 		r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
@@ -193,39 +156,6 @@ func TestACallThatNoErasureCouldFenceGetsNoReplay(t *testing.T) {
 			t.Errorf("for an ID that is kept for %v it got %q", keep, reply)
 		}
 	}
-}
-
-func TestLevel1AdoptsTheMarksOfItsOwnExport(t *testing.T) {
-	from := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
-	from.clock.Level = release.Level1
-	first := namedAt(from, 0)
-	from.payAndForget(first, func() {})
-	export := EarliestCallRow(first.Partition, from.applied.earliest).Append(encodeCapture(t, from.Capture()))
-	retryIn := func(t *testing.T, partition []byte) wire.Status {
-		r, late := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard"), *first
-		r.clock.Level, late.Partition = release.Level1, partition
-		check(t, eachRow(export, func(row *Row) {
-			if row.isMark() && r.outcome(&wire.Request{Kind: wire.KindAdoptID, Partition: partition, Name: row.Name, Verdict: &row.Value}).Status != wire.Applied {
-				t.Errorf("%+v was not adopted", row)
-			}
-		}))
-		check(t, eachRow(encodeCapture(t, r.Capture()), func(row *Row) {
-			if row.Needs() > release.Level1 {
-				t.Errorf("level 1 has the row %+v", row)
-			}
-		}))
-		return wire.Status(r.beside(&late)[0])
-	}
-	if status := retryIn(t, first.Partition); status != wire.TooOld {
-		t.Errorf("a late attempt got the status %d", status)
-	}
-	t.Run("renamed", func(t *testing.T) {
-		var err error
-		if status := retryIn(t, []byte("renamed")); status != wire.TooOld {
-			err = fmt.Errorf("a late attempt got the status %d", status)
-		}
-		check(t, err)
-	})
 }
 
 func TestAResolveThatIsTooOldStillStopsACallOnItsWay(t *testing.T) {

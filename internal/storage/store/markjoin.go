@@ -12,7 +12,7 @@ import (
 func JoinIDs(copied, present *wire.Value) wire.Value {
 	switch m := markIn(copied).Join(markIn(present)); {
 	case IsMark(copied) && m != markIn(copied):
-		return markValue(m, max(LevelOfID(copied), LevelOfID(present)))
+		return markValueAt(m, max(LevelOfID(copied), LevelOfID(present)))
 	case IsMark(copied), barsMore(copied, present), beganInTrace(copied) > beganInTrace(present):
 		return *copied
 	case overrules(copied, present):

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/move"
@@ -93,9 +92,7 @@ func (s *Shard) ExecuteMove(now Now) (p Proposal) {
 	}
 	x := execution{Shard: s, scratch: takeScratch(), now: now}
 	defer x.release()
-	if x.begin(); x.header.level == release.Level0 {
-		return p
-	}
+	x.begin()
 	if x.noteLoss() {
 		// An idle shard logs it too, before any range can leave. The entry has no issuer, since a refill may follow.
 		s.mover.stirred = true
@@ -162,15 +159,11 @@ func (x *execution) post(m move.Message, repeated bool) {
 }
 
 // forward is the only way of a message while the maps name the former owner, which lasts for as long as the service
-// is away. It does so once, so that none goes to and fro while a range has no owner. Level 1 can only mark it as repeated.
+// is away. It does so once, so that none goes to and fro while a range has no owner.
 func (x *execution) forward(m *cross.Message, to cluster.ShardID) {
-	passed := &m.Forwarded
-	if x.header.level < release.Level2 {
-		passed = &m.Repeated
-	}
-	if repeated := m.Repeated; !*passed && x.shardCount > 0 {
-		*passed = true
-		x.mover.letters = append(x.mover.letters, move.Letter{To: to, Body: m.Append(nil), Repeated: repeated})
+	if !m.Forwarded && x.shardCount > 0 {
+		m.Forwarded = true
+		x.mover.letters = append(x.mover.letters, move.Letter{To: to, Body: m.Append(nil), Repeated: m.Repeated})
 	}
 }
 

@@ -249,7 +249,7 @@ func (x *execution) tryRelease(w *sending) bool {
 	}
 	release := w.Message
 	release.Verb, release.From = move.Release, x.id
-	x.overlay.meta.carried().putIn(&release, x.header.level)
+	x.overlay.meta.carried().putIn(&release)
 	release.Body, release.Pending = bytes.Join(w.backlog, nil), pending.Append(nil)
 	x.mover.sending, x.mover.acquire = nil, repeat{trip: w.repeat.trip}
 	x.logMove(release)

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 )
@@ -101,7 +100,7 @@ func (s *Shard) Arrears() Arrears {
 
 func (s *Shard) heldArrears(overdue wire.Deadline) map[cluster.Hash]wire.Deadline {
 	w := s.expiries.sweep
-	if w == nil || s.overlay.meta.level < release.Level2 {
+	if w == nil {
 		return nil
 	}
 	held := map[cluster.Hash]wire.Deadline{}

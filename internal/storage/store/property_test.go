@@ -237,7 +237,7 @@ func (c *chainTest) execute(calls []Call) {
 			if m, want = m.commit(request, c.known); !bytes.Equal(reply, want.Append(nil)) {
 				c.t.Fatalf("write %s %.200q:\n got %q\nwant %+v", idOf(request), request.Ops, reply, want)
 			}
-			if len(c.known) > before && want.Status != wire.Applied && len(request.Name) > 0 && c.head.overlay.meta.level > release.Level0 {
+			if len(c.known) > before && want.Status != wire.Applied && len(request.Name) > 0 {
 				m.version++
 			}
 			if len(c.known) > before {
@@ -259,7 +259,7 @@ func (c *chainTest) now() Now {
 	const upgradeAt = 300
 	now := c.clock
 	if now.At = (cluster.Position{Epoch: 1, Seq: cluster.Seq(len(c.log) + 1)}); now.At.Seq < upgradeAt || now.At.Seq%2 == 1 {
-		now.Level = release.Level0
+		now.Level = release.Lowest
 	}
 	return now
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/rows"
@@ -78,7 +77,7 @@ func TestALongCallIsJudgedAgainWhenItGoesOn(t *testing.T) {
 	}
 }
 
-func TestRangesStayAtLevel0AndDuringARestore(t *testing.T) {
+func TestRangesStayDuringARestore(t *testing.T) {
 	e := newEnv(t, vfs.NewMem(), 8<<20)
 	r := openReplica(t, e, "s")
 	refused := func(now Now, want error) {
@@ -87,9 +86,6 @@ func TestRangesStayAtLevel0AndDuringARestore(t *testing.T) {
 			t.Errorf("got %v, want %v", err, want)
 		}
 	}
-	old := r.now()
-	old.Level = release.Level0
-	refused(old, release.ErrLevel)
 	e.AwaitRestore(true)
 	refused(r.now(), restriction(cluster.AwaitsRestore))
 	r.commitRecords(new(BeginRestore))

@@ -121,9 +121,9 @@ func (b *BeginRestore) decode(body *wire.Decoder) {
 	}
 }
 
-// logEarliest gives that time a record of its own, which replicas of release 0.6.0 read too. It returns the rest of the step.
+// logEarliest gives that time a record of its own. It returns the rest of the step.
 func (b BeginRestore) logEarliest(x *execution) Record {
-	if x.header.level > release.Level0 && (x.overlay.meta.origin.Stage == Empty || x.overlay.meta.origin.restores(b.Backup)) {
+	if x.overlay.meta.origin.Stage == Empty || x.overlay.meta.origin.restores(b.Backup) {
 		x.leaveBehind(b.Earliest)
 		if x.noteLoss(); x.overlay.meta.origin.Stage == Empty && (b.Lost != 0 || x.overlay.meta.lost != loss{}) {
 			x.uncheck()

@@ -80,14 +80,14 @@ func FuzzRestore(f *testing.F) {
 		f.Add(EncodeStep(step, startClock.Wall), true)
 		f.Add(tagged.appendRecord(tagged.append(nil), step, 0), false)
 	}
-	f.Fuzz(func(t *testing.T, payload []byte, level0 bool) {
+	f.Fuzz(func(t *testing.T, payload []byte, lowest bool) {
 		step, err := DecodeStep(payload)
 		if err != nil {
 			return
 		}
 		r := openReplica(t, newEnv(t, vfs.NewMem(), 16<<20), "shard")
-		if level0 {
-			r.clock.Level = release.Level0
+		if lowest {
+			r.clock.Level = release.Lowest
 		}
 		r.commitRecords(&BeginRestore{Backup: "b"}, step)
 		if encodeCapture(t, r.Capture()); r.Damaged() {

@@ -5,12 +5,11 @@ import (
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/txn"
 )
 
-// ErrOldRestore is the answer to a command of release 0.6.0 that would take a lock or use one, from level 2 on.
+// ErrOldRestore is the answer to a command of release 0.6.0 that would take a lock or use one.
 var ErrOldRestore = errors.New("this command is too old to restore a partition safely; upgrade the command")
 
 // Rewrite is the record of a restore's receipt. The logs of release 0.6.0 also have it in the place of a LockStep.
@@ -69,31 +68,17 @@ func (w *Rewrite) cause() changes.Cause {
 	return changes.Internal
 }
 
-// admit takes the other steps of release 0.6.0 by its rules until level 2, since no other command can finish a restore before that.
+// admit takes only a receipt.
 func (w *Rewrite) admit(x *execution) (done bool, _ error) {
-	state, pending := &x.overlay.meta, x.newestPending()
-	if !w.isReceipt() && x.header.level >= release.Level2 {
+	state := &x.overlay.meta
+	if !w.isReceipt() {
 		return false, ErrOldRestore
 	} else if err := x.checkOwner(state, w.Partition); err != nil {
 		return false, err
 	} else if !x.MayExecute() {
 		return false, errBusy
-	}
-	var ticket wire.Version
-	if lock := pending.Lock(w.Partition); lock != nil {
-		ticket = lock.Ticket
-	}
-	switch {
-	case ticket == w.Ticket && !w.isReceipt():
-		return true, nil
-	case state.origin.Frozen:
+	} else if state.origin.Frozen {
 		return false, restriction(cluster.Frozen)
-	case w.After == 0:
-		return false, nil
-	case ticket != w.After:
-		return false, ErrOvertaken
-	case pending.HeldByCalls(w.Partition):
-		return false, errHeld
 	}
 	return false, nil
 }

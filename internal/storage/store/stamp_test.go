@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -19,20 +18,6 @@ func undatedAt(r *replica, keep time.Duration) *wire.Request {
 	request := namedAt(r, keep)
 	request.Undated = true
 	return request
-}
-
-func TestAnIDFromLevel1IsFencedForGood(t *testing.T) {
-	r := expiringReplica(t)
-	r.clock.Level = release.Level1
-	r.outcome(undatedAt(r, time.Minute))
-	r.clock.Level = release.Level2
-	for range 2 {
-		r.wait(1000 * time.Hour)
-		r.sweepAll()
-	}
-	r.answersWith(wire.TooOld, "a retry", undatedAt(r, time.Minute))
-	r.answersWith(wire.Applied, "a new call", namedAt(r, time.Minute))
-	r.answersWith(wire.TooOld, "a retry after that", undatedAt(r, time.Minute))
 }
 
 func TestARetryThatOutlastsItsMarkGetsNoLaterOutcome(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
@@ -48,7 +47,7 @@ func traceOf(guest []byte, label cross.Label) wire.Request {
 
 // lifeOf is for a part that its home has sent at a time. The home records the ID within seconds of that.
 func (x *execution) lifeOf(r *request, sent int64) (life cross.Life) {
-	if len(r.Name) == 0 || x.header.level < release.Level2 {
+	if len(r.Name) == 0 {
 		return life
 	} else if r.undated() {
 		return cross.Life{Began: max(sent, 1)}
@@ -69,7 +68,7 @@ func lifeIn(held *cross.Hold) cross.Life {
 
 // leaveTrace goes with a settlement. The trace outlasts every call that begins before the ID's end.
 func (x *execution) leaveTrace(held *cross.Hold) {
-	if !held.Changes() || x.header.level < release.Level2 {
+	if !held.Changes() {
 		return
 	}
 	switch trace := (request{Request: traceOf(held.Partition, held.Label)}); {
@@ -103,7 +102,7 @@ func TraceRow(held *cross.Hold) Row {
 
 // checkTrace turns a part away if this guest has applied one of a call that the home has lost.
 func (x *execution) checkTrace(r *request, m *cross.Message) error {
-	if r.Kind == wire.KindRead || x.header.level < release.Level2 {
+	if r.Kind == wire.KindRead {
 		return nil
 	}
 	trace := request{Request: traceOf(r.Partition, m.Label)}

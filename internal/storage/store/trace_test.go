@@ -4,10 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
-	"example.com/catena/internal/storage/store/ids"
 )
 
 // branches are the heads of a home and of its guest.
@@ -124,47 +122,4 @@ func TestATraceDoesNotBarAnIDThatWasForgotten(t *testing.T) {
 	b.pays(wire.Applied, "a new call", 0)
 	b.loseHome(t)
 	b.pays(wire.TooOld, "its retry after a loss", 0)
-}
-
-func TestALevel1HomeTellsNoGuestOfAMark(t *testing.T) {
-	b := newBranches(t)
-	b.home.clock.Level, b.guest.clock.Level = release.Level1, release.Level1
-	b.pays(wire.Applied, "the first call", 0)
-	o := b.home
-	check(t, eachRow(encodeCapture(t, o.Capture()), func(row *Row) {
-		if row.Kind == NamedIDRow {
-			o.outcome(&wire.Request{Kind: wire.KindForgetID, Partition: row.Partition, Name: row.Name, Verdict: &row.Value})
-		}
-	}))
-	b.wait(2 * time.Minute)
-	b.start(0)
-	if len(o.mail) != 1 || o.mail[0].Verb != cross.Prepare || o.mail[0].Fenced != 0 {
-		t.Errorf("the home sends %+v", o.mail)
-	}
-}
-
-func TestNoBackupBringsATraceToLevel1(t *testing.T) {
-	b := newBranches(t)
-	b.pays(wire.Applied, "the call", 0)
-	check(t, eachRow(encodeCapture(t, b.guest.Capture()), func(row *Row) {
-		if row.isTrace() && row.Needs() < release.Level2 {
-			t.Errorf("a trace needs only level %d", row.Needs())
-		}
-	}))
-}
-
-func TestLevel1HasNoTraceAndNoStamp(t *testing.T) {
-	b := newBranches(t)
-	b.home.clock.Level, b.guest.clock.Level = release.Level1, release.Level1
-	b.send(time.Hour)
-	for range 2 {
-		for _, o := range []*office{b.home, b.guest} {
-			check(t, eachRow(encodeCapture(t, o.Capture()), func(row *Row) {
-				if row.Needs() > release.Level1 || row.isTrace() || row.Kind == NamedIDRow && stampIn(row.Value.Bytes) != (ids.Stamp{}) {
-					t.Errorf("level 1 has the row %+v", row)
-				}
-			}))
-		}
-		b.exchange()
-	}
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/txn"
@@ -36,7 +35,7 @@ func (x *execution) run(r *request) error {
 			return err
 		}
 	}
-	if ruling.Mark != (ids.Mark{}) && x.header.level >= release.Level2 {
+	if ruling.Mark != (ids.Mark{}) {
 		if err := x.checkWritable(r); err != nil {
 			return err
 		}
@@ -133,7 +132,7 @@ func (x *execution) record(r *request, result *txn.Result) {
 	var version wire.Version
 	// A named ID's row may follow a deleted one, and rows are ordered by their versions.
 	// Only a version shows an archive that it has missed a record while the feed was off.
-	if result.Outcome.Status == wire.Applied || x.overlay.meta.feed.Used() || id.Named && x.header.level > release.Level0 {
+	if result.Outcome.Status == wire.Applied || x.overlay.meta.feed.Used() || id.Named {
 		version = x.nextVersion()
 	}
 	x.payload = x.header.appendCommit(x.payload, &id, result, version)

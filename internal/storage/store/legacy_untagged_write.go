@@ -9,26 +9,17 @@ import (
 	"example.com/catena/internal/storage/store/ids"
 )
 
-// This file writes entries and the meta byte for byte as release 0.5.0 does.
+// Commands send the oldest kinds of step untagged, and a shard stores its meta so while it has only entries of level 0.
 
 func appendUntaggedHeader(b []byte, clock ids.Millis) []byte {
 	return binary.AppendUvarint(append(b, untaggedFormat, byte(untaggedCommits)), uint64(clock))
 }
 
-// appendUntagged names the record in the header. So it must be the first, or an issuer behind a horizon.
+// appendUntagged names the record in the header. So it must be the only one.
 func appendUntagged(payload []byte, record Record) []byte {
 	var f stepFields
 	switch r := record.(type) {
-	case *newHorizon:
-		payload[flagsAt] = byte(untaggedHorizon)
-		return r.append(payload)
-	case *newIssuer:
-		payload[flagsAt] = byte(untaggedIssuer)
-		return r.append(payload)
-	case *ComputeChecksum:
-		return append(payload[:flagsAt], byte(untaggedChecksum), 0)
 	case *BeginRestore:
-		// Release 0.5.0 does not look at this step's number.
 		f = stepFields{action: actionBegin, backup: r.Backup, version: r.Version, edge: r.Edge, number: uint64(r.Time)}
 	case *LoadRows:
 		f = stepFields{action: actionLoad, backup: r.Backup, source: r.Source, number: r.After, rows: r.Rows}
