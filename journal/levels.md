@@ -87,3 +87,37 @@ Every key kept its value and version, and every ID replayed its outcome: at the 
 Each release's Go examples built against the new client and ran. So did the Node.js examples with their own stubs, except that those of 0.2.0 and 0.3.0 take a refusal for an unknown outcome. That is step 2 of the upgrade to 0.4.0.
 
 One step was missing from the changelog. The `backup` and `export` of 0.5.0 work at level 1 until a key has a deadline, and then exit with 1.
+
+## One level to run at
+
+Levels 0 and 1 had 15 files and about 100 checks of their own, and each change to the log, the store or the planner had to keep them working. Now a cluster runs only at level 2 or above. The trap was that an old folder opens at level 0 or 1.
+
+| Option | Verdict |
+|---|---|
+| Refuse old folders, and send the operator through 0.7.0 | Data of every release must open. Rejected |
+| Each head writes at level 2, whatever the map says | Its chain could have an old program, on a folder with no pin. Rejected |
+| Nodes hold back maps below level 2 | They would have to keep those configurations and hand them over later. Rejected |
+| The service pins at its first start | Members that were all replaced at once would lock out old nodes that still run, with no way back. Rejected |
+| The planner changes no chain until it has raised the level | Chosen |
+
+A new run is in no chain until a configuration names it. So that one rule keeps every head from writing, and nodes need none.
+
+The raise has the two steps of any upgrade, but cannot wait for a silent member of a chain: that node leaves its chain only by a change, and there is none before the raise. So it waits 10 s, counted again from each call of an old program. This takes an old node that is silent for so long to be stopped, as a full stop demands. A rebuild recovers every shard anew, so it puts level 2 in force at once.
+
+Release 0.7.0 knows level 2 and can still run a cluster below it. So the refusals look at the cluster's level too, and not only at the peer's program. A node asks only the leader, since a follower may not have applied an upgrade yet.
+
+A model tester ran one cluster of four nodes by hand with the released programs:
+
+| Step | Result |
+|---|---|
+| A new node, then a new member, among 0.6.0, and among 0.7.0 at level 1 | Each stopped with the advice, and the old program ran on its folder again |
+| All members new for 14 s, all nodes on 0.6.0 | Writes went on, the level stayed 1, and the members went back |
+| A full start with one node away | Level 2. The shards of that node waited for `recover --without`, as after any full stop |
+| A rebuild from the nodes' folders of level 1 | Level 2, and the old ID replayed |
+| The command of 0.5.0 | A write, a backup and a freeze were refused as too old |
+
+**A wrong guess** was that only servers' tests would notice. The fake nodes of the client's, the dispatcher's and the gateway's tests had all been at level 0, so those tests had never met a question for the map on a link.
+
+The store's tests had made their old data with the old writers. They now replay logs that those writers recorded before they went, in `testdata/logs`.
+
+`Assign` stays a record of the store. Only tests send it, but some do so to real nodes, whose replicas must decode it.
