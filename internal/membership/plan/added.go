@@ -38,7 +38,7 @@ func (p *Planner) AddShards(count int) (*Change, error) {
 	}
 	change := &Change{Format: Format, Base: p.synced}
 	var added ShardRecord
-	if binding := p.state.binding; binding.Generation > 0 {
+	if binding := p.state.Binding(); binding.Generation > 0 {
 		// Nodes take no epoch of an earlier generation, and the versions that come to the shard have made the rebuilds' jumps.
 		added.Config.Origin, added.Config.Era = binding.FirstEpoch(), added.Config.Era.Next(binding.FirstEpoch())
 		// A node that was wrongly called destroyed may return with the writes of an earlier shard of this number.
@@ -55,7 +55,7 @@ func (p *Planner) AddShards(count int) (*Change, error) {
 // absentSinceRebuild lists the nodes that the operator named as stopped, until they register.
 func (p *Planner) absentSinceRebuild() (names []cluster.NodeName) {
 	for _, n := range p.ring {
-		if r := p.state.nodes.get(n.Node); r != nil && r.Run == 0 && !r.Destroyed && !r.Removed {
+		if r := p.state.Node(n.Node); r != nil && r.Run == 0 && !r.Destroyed && !r.Removed {
 			names = append(names, n.Node)
 		}
 	}
@@ -89,7 +89,7 @@ func (p *Planner) placeAdded() {
 }
 
 // doubtRanges closes the shard until it has compared its ranges with all others', if ranges may move.
-func (r *ShardRecord) doubtRanges() {
+func doubtRanges(r *ShardRecord) {
 	if r.Config.Count > 0 {
 		r.Config.Doubt = r.Config.Epoch
 	}

@@ -41,12 +41,12 @@ func TestANodeThatWasCalledDestroyedKeepsItsCopyOfAShardThatIsAddedAgain(t *test
 			kept := holder.copies[1]
 			w.want(kept != nil, "the copy was erased")
 			w.want(kept.last() == 40 && slices.Equal(kept.table, table), "the copy was taken for the new shard's: %+v", kept)
-			alarm := w.state.Shard(1).alarm(holder.Node)
+			alarm := w.state.Shard(1).AlarmOf(holder.Node)
 			w.want(alarm != nil && alarm.Write == kept.at(40) && !alarm.Vague, "the alarm is %+v", alarm)
 			w.want(w.commitAt[1] == w.now, "the new shard takes no writes")
 
 			w.commit(w.planner.Discard(holder.Node, nil))
-			w.await(time.Minute, "the alarm ends", func() bool { return !w.state.Shard(1).barred(holder.Node) })
+			w.await(time.Minute, "the alarm ends", func() bool { return !w.state.Shard(1).Barred(holder.Node) })
 			w.awaitWhole(time.Minute)
 		})
 	}

@@ -31,32 +31,33 @@ func leftOutAlarm(peer cluster.Peer, write cluster.Position, rift *Rift) Alarm {
 	return Alarm{Peer: peer, Reason: fmt.Sprintf(reason, write), Write: write, Vague: rift.Vague}
 }
 
-// alarm returns the node's, or nil.
-func (r *ShardRecord) alarm(name cluster.NodeName) *Alarm {
+// AlarmOf returns the node's alarm, or nil.
+func (r *ShardRecord) AlarmOf(name cluster.NodeName) *Alarm {
 	if i := slices.IndexFunc(r.Alarms, func(a Alarm) bool { return a.Node == name }); i >= 0 {
 		return &r.Alarms[i]
 	}
 	return nil
 }
 
-func (r *ShardRecord) alarmed(name cluster.NodeName) bool { return r.alarm(name) != nil }
+// Alarmed reports whether the node's copy has an alarm.
+func (r *ShardRecord) Alarmed(name cluster.NodeName) bool { return r.AlarmOf(name) != nil }
 
-// raise records a, in the place of any alarm that its node has.
-func (r *ShardRecord) raise(a Alarm) {
+// RaiseAlarm records a, in the place of any alarm that its node has.
+func (r *ShardRecord) RaiseAlarm(a Alarm) {
 	r.Alarms = slices.Clone(r.Alarms)
-	if old := r.alarm(a.Node); old != nil {
+	if old := r.AlarmOf(a.Node); old != nil {
 		*old = a
 	} else {
 		r.Alarms = append(r.Alarms, a)
 	}
-	r.makeLate(a.Node)
+	r.MakeLate(a.Node)
 }
 
-// forgetDiscards prepares a seal, under which a kept copy may turn out to be the last.
-func (r *ShardRecord) forgetDiscards() {
+// ForgetDiscards prepares a seal, under which a kept copy may turn out to be the last.
+func (r *ShardRecord) ForgetDiscards() {
 	for _, a := range r.Alarms {
 		a.Unwanted, a.Discard = false, false
-		r.raise(a)
+		r.RaiseAlarm(a)
 	}
 }
 
@@ -74,9 +75,9 @@ func (p *Planner) noteAlarms(s *shard) {
 	p.alarmForFiles(s)
 	for _, report := range s.reports {
 		// A recovery since the report has made the node late, and may have taken its writes in.
-		judged := report.Epoch < s.record.Rifts.until() && report.Epoch != s.record.Config.Epoch
-		if n := report.from; report.Alarm != "" && !report.stale() && !judged && !n.gone() && !s.record.alarmed(n.Node) {
-			p.edit(s, func(r *ShardRecord) { r.raise(Alarm{Peer: n.Peer, Reason: report.Alarm, Write: report.Kept}) })
+		judged := report.Epoch < s.record.Rifts.Until() && report.Epoch != s.record.Config.Epoch
+		if n := report.from; report.Alarm != "" && !report.stale() && !judged && !n.gone() && !s.record.Alarmed(n.Node) {
+			p.edit(s, func(r *ShardRecord) { r.RaiseAlarm(Alarm{Peer: n.Peer, Reason: report.Alarm, Write: report.Kept}) })
 		}
 	}
 	p.confirmDiscards(s)
@@ -95,7 +96,7 @@ func (p *Planner) confirmDiscards(s *shard) {
 		case a.Discard && present && n.Peer == a.Peer:
 		case a.Discard:
 			a.Discard, s.unwantedAt = false, p.now
-			p.edit(s, func(r *ShardRecord) { r.raise(a) })
+			p.edit(s, func(r *ShardRecord) { r.RaiseAlarm(a) })
 		case !present || !s.shows(n, &a):
 			s.unwantedAt = p.now
 		case n.Peer != a.Peer && s.record.Config.Index(n.Peer) >= 0:
@@ -105,7 +106,7 @@ func (p *Planner) confirmDiscards(s *shard) {
 			})
 		case slices.ContainsFunc(full, func(n *node) bool { return n.health.HeardAt() > s.unwantedAt }):
 			a.Peer, a.Discard = n.Peer, true
-			p.edit(s, func(r *ShardRecord) { r.raise(a) })
+			p.edit(s, func(r *ShardRecord) { r.RaiseAlarm(a) })
 		default:
 			for _, n := range full {
 				p.await(s, n)
@@ -120,7 +121,7 @@ func (s *shard) shows(n *node, a *Alarm) bool {
 	if holdings == nil {
 		return false
 	}
-	write, rift := s.record.Rifts.leftOut(holdings)
+	write, rift := s.record.Rifts.LeftOut(holdings)
 	return rift == nil || write == a.Write
 }
 
@@ -154,7 +155,7 @@ func (p *Planner) orderDiscards(s *shard) {
 // alarmedShards returns the shards of which n keeps a copy or a file under an alarm.
 func (p *Planner) alarmedShards(n *node) (shards []*shard) {
 	for _, id := range n.shards {
-		if s := p.shards[id]; s.record.alarmed(n.Node) || slices.Contains(s.record.Aside, n.Node) {
+		if s := p.shards[id]; s.record.Alarmed(n.Node) || slices.Contains(s.record.Aside, n.Node) {
 			shards = append(shards, s)
 		}
 	}
@@ -194,18 +195,18 @@ func (p *Planner) Discard(name cluster.NodeName, only *cluster.ShardID) (*Change
 		return nil, fmt.Errorf("node %q keeps no copy under an alarm", name)
 	}
 	for _, s := range shards {
-		if s.record.alarmed(name) && len(p.fullCopies(s)) == 0 {
+		if s.record.Alarmed(name) && len(p.fullCopies(s)) == 0 {
 			return nil, fmt.Errorf("shard %d has no full copy on a node that is up, and may need the copy on node %q: wait until it takes writes", s.id, name)
 		}
 	}
 	for _, s := range shards {
-		if p.edit(s, func(r *ShardRecord) { r.dismissFiles(name) }); !s.record.alarmed(name) {
+		if p.edit(s, func(r *ShardRecord) { dismissFiles(r, name) }); !s.record.Alarmed(name) {
 			continue
 		}
 		s.unwantedAt = p.now
-		a := *s.record.alarm(name)
+		a := *s.record.AlarmOf(name)
 		a.Unwanted = true
-		p.edit(s, func(r *ShardRecord) { r.raise(a) })
+		p.edit(s, func(r *ShardRecord) { r.RaiseAlarm(a) })
 	}
 	return p.change(), nil
 }

@@ -24,8 +24,8 @@ func (p *Planner) setAside(s *shard) {
 	for _, a := range s.record.Alarms {
 		n := p.node(a.Node)
 		claim := s.claim(n, n.Peer)
-		end, stranded := s.record.Rifts.strands(claim.Holdings)
-		if !stranded || a.Unwanted || s.record.forced() || !n.usable() || n.outOfRoom() {
+		end, stranded := strands(s.record.Rifts, claim.Holdings)
+		if !stranded || a.Unwanted || s.record.Forced() || !n.usable() || n.outOfRoom() {
 			continue
 		}
 		if orders = append(orders, cluster.Aside{Peer: n.Peer, After: end}); claim.SetAside {
@@ -43,9 +43,9 @@ func (p *Planner) setAside(s *shard) {
 	for _, peer := range done {
 		p.edit(s, func(r *ShardRecord) {
 			r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a Alarm) bool { return a.Node == peer.Node })
-			r.forgetAside(peer.Node)
+			forgetAside(r, peer.Node)
 			r.Aside = append(r.Aside, peer.Node)
-			r.pass(peer)
+			passRun(r, peer)
 		})
 	}
 }
@@ -70,37 +70,37 @@ func (p *Planner) alarmForFiles(s *shard) {
 		}
 		switch alarmed := slices.Contains(s.record.Aside, n.Node); {
 		case alarmed && n.gone():
-			p.edit(s, func(r *ShardRecord) { r.forgetAside(n.Node) })
+			p.edit(s, func(r *ShardRecord) { forgetAside(r, n.Node) })
 		case !alarmed && !n.gone() && slices.ContainsFunc(n.AsideFiles, stands):
 			p.edit(s, func(r *ShardRecord) { r.Aside = append(slices.Clip(r.Aside), n.Node) })
 		}
 	}
 }
 
-func (r *ShardRecord) dismissFiles(name cluster.NodeName) {
-	r.forgetAside(name)
+func dismissFiles(r *ShardRecord, name cluster.NodeName) {
+	forgetAside(r, name)
 	others := slices.DeleteFunc(slices.Clone(r.Dismissed), func(d Dismissal) bool { return d.Node == name })
 	r.Dismissed = append(others, Dismissal{Node: name, Through: r.Config.Epoch})
 }
 
 // forgetAside ends the alarm for a node's files.
-func (r *ShardRecord) forgetAside(name cluster.NodeName) {
+func forgetAside(r *ShardRecord, name cluster.NodeName) {
 	r.Aside = slices.DeleteFunc(slices.Clone(r.Aside), func(other cluster.NodeName) bool { return other == name })
 }
 
 // strands reports whether all the writes of a copy that were left out are in its log, behind
 // a hole that begins where the history ended. It returns that end.
-func (rifts Rifts) strands(h *cluster.Holdings) (cluster.Seq, bool) {
+func strands(rifts Rifts, h *cluster.Holdings) (cluster.Seq, bool) {
 	if h == nil {
 		return 0, false
 	}
-	_, rift := rifts.leftOut(h)
+	_, rift := rifts.LeftOut(h)
 	if rift == nil || rift.Vague || !h.Table.Has(rift.End) {
 		return 0, false
 	}
 	end, rest := rift.End.Seq, *h
 	rest.Last = rift.End
-	_, earlier := rifts.leftOut(&rest)
+	_, earlier := rifts.LeftOut(&rest)
 	follows := slices.ContainsFunc(h.Log, func(span cluster.Span) bool { return span.First <= end+1 && end < span.Last })
 	return end, earlier == nil && !follows && max(h.Database.Seq, h.Committed.Seq) <= end
 }

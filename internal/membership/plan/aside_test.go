@@ -53,7 +53,7 @@ func TestOnlyLoggedWritesBehindAHoleAreStranded(t *testing.T) {
 			Table: cluster.EpochTable{entry(1, 1), entry(2, 4)}, Database: entry(2, 5), Log: []cluster.Span{{First: 12, Last: 14}}, Last: entry(2, 14),
 		}
 		c.change(&h)
-		if end, stranded := rifts.strands(&h); stranded != c.stranded || stranded && end != 10 {
+		if end, stranded := strands(rifts, &h); stranded != c.stranded || stranded && end != 10 {
 			t.Errorf("with %s, stranded is %v after entry %d", name, stranded, end)
 		}
 	}

@@ -22,7 +22,7 @@ func (e ending) hasWritesOf(other ending) bool {
 		if slices.Index(other.table, at) < 1 {
 			return false
 		}
-		at = previous(other.table, at)
+		at = Previous(other.table, at)
 	}
 	return true
 }
@@ -52,7 +52,7 @@ func (t *tally) assemble(s *shard) (*cluster.Assembly, obstacle) {
 	}
 	// The best may end in openings that only damaged copies have, and that drop entries of every other. Any ending with all its writes will do.
 	// One with fewer does only to pass a node over, and if no operator's word is bound to them or stands in for the proof that they never committed.
-	spare := !s.record.hasWord() && (t.survivor || !t.forced)
+	spare := !s.record.HasWord() && (t.survivor || !t.forced)
 	a := t.orderAny(s, func(e ending, passesOver bool) bool {
 		return (e.hasWritesOf(t.best) || passesOver && spare) && t.shortfall(s.record, e, t.excuses) == noObstacle
 	})
@@ -72,7 +72,7 @@ func (t *tally) salvage(s *shard) *cluster.Assembly {
 func (t *tally) orderAny(s *shard, suffices func(e ending, passesOver bool) bool) *cluster.Assembly {
 	others := slices.DeleteFunc(slices.Clone(t.sources), func(c piece) bool { return s.turn(c.from) > 0 })
 	for _, sources := range [...][]piece{others, t.sources} {
-		for _, e := range s.record.endings(sources) {
+		for _, e := range endingsOf(s.record, sources) {
 			if !suffices(e, len(sources) < len(t.sources)) {
 				continue
 			}
@@ -105,24 +105,24 @@ func (t *tally) shortfall(r *ShardRecord, e ending, excuses bool) obstacle {
 		}
 	}
 	switch {
-	case claimed.Compare(r.proven()) < 0:
+	case claimed.Compare(provenEntry(r)) < 0:
 		return rolledBack
-	case e.tip.Compare(later(needed, r.proven())) < 0:
+	case e.tip.Compare(later(needed, provenEntry(r))) < 0:
 		return gap
 	}
 	return noObstacle
 }
 
 // farthest returns the most that can be assembled from these pieces.
-func (r *ShardRecord) farthest(sources []piece) ending {
+func farthest(r *ShardRecord, sources []piece) ending {
 	if len(sources) == 0 {
 		return ending{}
 	}
-	return r.endings(sources)[0]
+	return endingsOf(r, sources)[0]
 }
 
-// endings returns what can be assembled along each piece's table, the farthest first.
-func (r *ShardRecord) endings(sources []piece) (endings []ending) {
+// endingsOf returns what can be assembled along each piece's table, the farthest first.
+func endingsOf(r *ShardRecord, sources []piece) (endings []ending) {
 	for _, c := range sources {
 		e := ending{end: reach(sources, c.Table, c.Last.Seq)}
 		e.table = slices.DeleteFunc(slices.Clone(c.Table), func(opening cluster.Position) bool { return opening.Seq > e.end.Seq })
@@ -134,7 +134,7 @@ func (r *ShardRecord) endings(sources []piece) (endings []ending) {
 		default:
 			e.table, e.end = cluster.EpochTable{from}, from
 		}
-		e.tip = r.tip(e.table, e.end)
+		e.tip = r.Tip(e.table, e.end)
 		endings = append(endings, e)
 	}
 	slices.SortStableFunc(endings, func(a, b ending) int {
@@ -153,11 +153,11 @@ func (c piece) leadsInto(table cluster.EpochTable) bool {
 // that are not on the history, so it must have no such write that may have been acknowledged.
 func (t *tally) order(s *shard, sources []piece, e ending) *cluster.Assembly {
 	a, after := &cluster.Assembly{Table: e.table, End: e.end}, *s.record
-	after.follow(e, t)
+	followEnding(&after, e, t)
 	var best []uint64
 	for _, c := range sources {
 		a.Sources = append(a.Sources, c.from.Peer)
-		if _, rift := after.Rifts.leftOut(c.Holdings); rift != nil || c.damaged || after.alarmed(c.from.Node) || !c.databaseOn(e.table, e.end.Seq) {
+		if _, rift := after.Rifts.LeftOut(c.Holdings); rift != nil || c.damaged || after.Alarmed(c.from.Node) || !c.databaseOn(e.table, e.end.Seq) {
 			continue
 		}
 		lacks := uint64(e.end.Seq - reach([]piece{c}, e.table, e.end.Seq).Seq)

@@ -41,7 +41,7 @@ func TestARebuiltShardGoesOnWithoutAnOpeningThatOnlyADamagedCopyHas(t *testing.T
 		})
 		harmed.damaged = true
 		all := []piece{sound, harmed}
-		answers := &tally{forced: true, pieces: all, sources: all, disks: all[:1], best: s.record.farthest(all)}
+		answers := &tally{forced: true, pieces: all, sources: all, disks: all[:1], best: farthest(s.record, all)}
 		a, _ := answers.assemble(s)
 		w.want(a != nil && a.End == end, "with a damaged log up to %v the assembly is %+v", harmed.Last, a)
 	}

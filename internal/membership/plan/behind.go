@@ -21,12 +21,12 @@ var ErrRemoved = errors.New("was removed from the cluster: it can join again onl
 // admit decides whether r is a node of this service's cluster and generation. It
 // keeps the registrations of the nodes that a rebuild would start from.
 func (p *Planner) admit(r *cluster.Registration) error {
-	ours, theirs := p.state.binding, r.Binding
+	ours, theirs := p.state.Binding(), r.Binding
 	if theirs.Cluster == ours.Cluster && p.behind == "" {
-		p.behind = p.state.surpassedBy(r)
+		p.behind = surpassedBy(p.state, r)
 	}
 	foreign := theirs.Cluster != "" && theirs.Cluster != ours.Cluster
-	record := cmp.Or(p.state.nodes.get(r.Node), &NodeRecord{})
+	record := cmp.Or(p.state.Node(r.Node), &NodeRecord{})
 	switch {
 	case r.Removed:
 		// In a rebuild it would be counted for a node that is missing.
@@ -42,7 +42,7 @@ func (p *Planner) admit(r *cluster.Registration) error {
 	case theirs.Cluster != "" && theirs.Generation < ours.Generation:
 		// Its memos are final only once it refuses the orders of the earlier service.
 		return fmt.Errorf("the node has not stored generation %d yet", ours.Generation)
-	case r.Continues(record.removedRuns()):
+	case r.Continues(record.RemovedRuns()):
 		return fmt.Errorf("node %q %w", r.Node, ErrRemoved)
 	case ours.Generation > 0 && (record.Name == "" || record.Removed) && r.HoldsCopies():
 		return fmt.Errorf("the rebuild of the membership service was not told of node %q, so its copies may have writes that the chains lack: "+
@@ -52,31 +52,31 @@ func (p *Planner) admit(r *cluster.Registration) error {
 }
 
 // surpassedBy says what r knows that cannot have come from this state, if anything.
-func (s *State) surpassedBy(r *cluster.Registration) string {
-	switch ours, theirs := s.binding, r.Binding; {
+func surpassedBy(s *State, r *cluster.Registration) string {
+	switch ours, theirs := s.Binding(), r.Binding; {
 	case theirs.Generation > ours.Generation:
 		return fmt.Sprintf("node %s has generation %d, and the service only %d", r.Node, theirs.Generation, ours.Generation)
 	case theirs.Generation == ours.Generation && theirs.Rebuild != ours.Rebuild:
 		return fmt.Sprintf("node %s has followed another rebuild", r.Node)
-	case r.Since > s.version:
-		return fmt.Sprintf("node %s has version %d of the map, and the service only %d", r.Node, r.Since, s.version)
+	case r.Since > s.Version():
+		return fmt.Sprintf("node %s has version %d of the map, and the service only %d", r.Node, r.Since, s.Version())
 	}
 	for _, m := range r.Memos {
 		var c cluster.Config
 		if record := s.Shard(m.Shard); record != nil {
 			c = record.Config
 		}
-		if m.Count > s.Shard(0).Config.Count && r.Binding.Generation == s.binding.Generation {
+		if m.Count > s.Shard(0).Config.Count && r.Binding.Generation == s.Binding().Generation {
 			return fmt.Sprintf("node %s has heard of %d shards whose ranges may move, and the service has not", r.Node, m.Count)
 		}
 		if m.Highest > c.Epoch {
 			return fmt.Sprintf("node %s has epoch %d of shard %d, and the service only %d", r.Node, m.Highest, m.Shard, c.Epoch)
 		}
-		if epoch := s.pasts[m.Shard].contradicted(m); epoch != 0 {
+		if epoch := s.Past(m.Shard).Contradicted(m); epoch != 0 {
 			return fmt.Sprintf("node %s has another epoch %d of shard %d than the service", r.Node, epoch, m.Shard)
 		}
 	}
-	if what := s.disowns(r.Firsthand); what != "" {
+	if what := disowns(s, r.Firsthand); what != "" {
 		return fmt.Sprintf("node %s has had a map with %s, and the service has not", r.Node, what)
 	}
 	return ""
@@ -102,8 +102,8 @@ func (p *Planner) firstChange() *Change {
 // made. Only a true leader can commit it, so one that has merely been deposed, and
 // is behind for that reason, does no harm.
 func (p *Planner) halt() *Change {
-	c := &Change{Format: Format, Base: p.state.version, Forked: p.dueForks()}
-	if p.state.behind == "" {
+	c := &Change{Format: Format, Base: p.state.Version(), Forked: p.dueForks()}
+	if !p.state.Behind() {
 		c.Behind = p.behind
 	} else if c.Forked == nil {
 		return nil

@@ -21,7 +21,7 @@ func (p *Planner) Benched(id cluster.ShardID) cluster.NodeName {
 	}
 	n := away[0]
 	if !slices.Contains(s.record.Former, cluster.Member{Peer: n.Peer, Role: cluster.Full}) ||
-		!n.usable() || n.record.Draining || n.outOfRoom() || n.cutOff() || s.damaged(n) || s.record.barred(n.Node) {
+		!n.usable() || n.record.Draining || n.outOfRoom() || n.cutOff() || s.damaged(n) || s.record.Barred(n.Node) {
 		return ""
 	}
 	return n.Node

@@ -58,7 +58,7 @@ func TestADiscardEndsAClonesAlarmOnceTheMemberIsBack(t *testing.T) {
 	p, original := w.planner, w.chain(0)[2]
 	s := p.shards[0]
 	p.edit(s, func(r *ShardRecord) {
-		r.raise(Alarm{Peer: cluster.Peer{Node: original.Node, Run: original.Run + 100}, Unwanted: true})
+		r.RaiseAlarm(Alarm{Peer: cluster.Peer{Node: original.Node, Run: original.Run + 100}, Unwanted: true})
 	})
 	w.report(original, cluster.Report{Epoch: w.config(0).Epoch, Holdings: &cluster.Holdings{}})
 	p.noteAlarms(s)

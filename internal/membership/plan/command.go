@@ -67,7 +67,7 @@ func (p *Planner) Remove(name cluster.NodeName) (*Change, error) {
 func remains(name cluster.NodeName, runs []cluster.RunID) NodeRecord {
 	last := len(runs) - 1
 	r := NodeRecord{Node: cluster.Node{Name: name, Run: runs[last], State: cluster.NodeDown}}
-	r.follow(runs[:last])
+	r.Follow(runs[:last])
 	r.Removed = true
 	return r
 }
@@ -77,7 +77,7 @@ func remains(name cluster.NodeName, runs []cluster.RunID) NodeRecord {
 func (p *Planner) needing(n *node) (shards []*shard) {
 	for _, id := range n.shards {
 		s := p.shards[id]
-		if r := s.record; slices.Contains(s.members, n) || r.barred(n.Node) || !p.whole(s) && slices.Contains(r.holders(), n.Node) {
+		if r := s.record; slices.Contains(s.members, n) || r.Barred(n.Node) || !p.whole(s) && slices.Contains(r.Holders(), n.Node) {
 			shards = append(shards, s)
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"example.com/catena/internal/membership/detect"
 )
 
-// draft is the member list of an epoch in the making.
-type draft struct {
+// proposal is the member list of an epoch in the making.
+type proposal struct {
 	p       *Planner
 	s       *shard
 	members []cluster.Member
@@ -25,8 +25,8 @@ type draft struct {
 }
 
 // compose returns the chain that s should have next, which may be the one it has.
-func (p *Planner) compose(s *shard, t *triage) *draft {
-	d := &draft{p: p, s: s}
+func (p *Planner) compose(s *shard, t *triage) *proposal {
+	d := &proposal{p: p, s: s}
 	config := &s.record.Config
 	for i, m := range config.Members {
 		switch claim := s.claim(s.members[i], m.Peer); {
@@ -61,8 +61,8 @@ func (p *Planner) compose(s *shard, t *triage) *draft {
 	return d
 }
 
-// keepFull falls back on the full members in such a condition, if the draft has none.
-func (d *draft) keepFull(t *triage, such func(condition) bool) {
+// keepFull falls back on the full members in such a condition, if the proposal has none.
+func (d *proposal) keepFull(t *triage, such func(condition) bool) {
 	if countFull(d.members) > 0 {
 		return
 	}
@@ -82,29 +82,29 @@ func (p *Planner) found(s *shard) {
 		p.retry(s, p.round())
 		return
 	}
-	d := draft{p: p, s: s, founding: true}
+	d := proposal{p: p, s: s, founding: true}
 	d.fill()
 	if !p.awaitsChecks(s, d.short() && d.checking) {
 		p.publish(s, d.finish())
 	}
 }
 
-func (d *draft) add(peer cluster.Peer, role cluster.Role) {
+func (d *proposal) add(peer cluster.Peer, role cluster.Role) {
 	d.members = append(d.members, cluster.Member{Peer: peer, Role: role})
 }
 
-func (d *draft) has(name cluster.NodeName) bool { return indexOf(d.members, name) >= 0 }
+func (d *proposal) has(name cluster.NodeName) bool { return indexOf(d.members, name) >= 0 }
 
 // short reports whether the chain lacks a member or a rack.
-func (d *draft) short() bool { return len(d.members) < d.p.settings.Replicas || d.narrow() }
+func (d *proposal) short() bool { return len(d.members) < d.p.settings.Replicas || d.narrow() }
 
 // urgent reports whether the chain is down to one full copy or none. Then it
 // waits for no grace period, back-off or throttle.
-func (d *draft) urgent() bool { return countFull(d.members) < min(2, d.p.settings.Replicas) }
+func (d *proposal) urgent() bool { return countFull(d.members) < min(2, d.p.settings.Replicas) }
 
 // fill completes the chain. A newcomer may reach the members and no other node, so if
 // cuts leave the chain short, it is tried without each of up to f newcomers in turn.
-func (d *draft) fill() {
+func (d *proposal) fill() {
 	start := *d
 	start.members = slices.Clone(d.members)
 	d.fillInOrder()
@@ -124,7 +124,7 @@ func (d *draft) fill() {
 }
 
 // fillInOrder admits the home nodes, lets the surplus go, and adds stand-ins.
-func (d *draft) fillInOrder() {
+func (d *proposal) fillInOrder() {
 	for _, n := range byStanding(d.s.home) {
 		if !d.has(n.Node) && d.admits(n) {
 			d.add(n.Peer, cluster.Joiner)
@@ -133,7 +133,7 @@ func (d *draft) fillInOrder() {
 	// A stand-in leaves in the epoch that brings the home node back: nothing
 	// commits in that epoch until the home node has logged it.
 	for _, m := range slices.Backward(slices.Clone(d.members)) {
-		if !d.s.record.isHome(m.Node) && d.surplus(m) && !d.spans(m) {
+		if !d.s.record.IsHome(m.Node) && d.surplus(m) && !d.spans(m) {
 			d.members = slices.DeleteFunc(d.members, func(o cluster.Member) bool { return o == m })
 		}
 	}
@@ -147,8 +147,8 @@ func (d *draft) fillInOrder() {
 }
 
 // eligible reports whether n could work in the chain beside others.
-func (d *draft) eligible(n *node, others []*node) bool {
-	if !n.usable() || slices.Contains(others, n) || slices.Contains(d.out, n) || d.s.record.barred(n.Node) || d.blockedBy(n) {
+func (d *proposal) eligible(n *node, others []*node) bool {
+	if !n.usable() || slices.Contains(others, n) || slices.Contains(d.out, n) || d.s.record.Barred(n.Node) || d.blockedBy(n) {
 		return false
 	}
 	// A link may pass its check and still fail a chain. Only a chain that must take the risk does so at once.
@@ -160,7 +160,7 @@ func (d *draft) eligible(n *node, others []*node) bool {
 }
 
 // admits reports whether a home node joins now.
-func (d *draft) admits(n *node) bool {
+func (d *proposal) admits(n *node) bool {
 	if !n.usable() || n.record.Draining || (n.health.Held || d.avoids(n)) && !d.needsWorse(n) || d.shuns(n) || d.s.wasStuck(n) {
 		return false
 	}
@@ -174,7 +174,7 @@ func (d *draft) admits(n *node) bool {
 // mayCopy reports whether n may fill its gap now. A node that was full and has
 // its disk needs only some log, so it does not queue with the copies, and it does
 // not wait at all for a chain that is being repaired anyway.
-func (d *draft) mayCopy(n *node) bool {
+func (d *proposal) mayCopy(n *node) bool {
 	switch {
 	case d.urgent():
 		return true
@@ -197,7 +197,7 @@ func (s *shard) lacksOnlyLog(n *node) bool {
 
 // awaitsReturn reports whether a node that lacks only some log is about to be the second full copy. A stand-in's
 // snapshot would end later, and slow both that node and the last copy, which carries all the chain's calls.
-func (d *draft) awaitsReturn() bool {
+func (d *proposal) awaitsReturn() bool {
 	returns := func(n *node) bool {
 		return !isFull(d.members, n.Node) && d.s.lacksOnlyLog(n) && !d.s.damaged(n) && (d.has(n.Node) || d.checking && n.usable())
 	}
@@ -228,7 +228,7 @@ func (p *Planner) doubts(s *shard, n *node) bool {
 }
 
 // finish decides the joiners' roles and the order.
-func (d *draft) finish() []cluster.Member {
+func (d *proposal) finish() []cluster.Member {
 	urgent := d.urgent()
 	for i := range d.members {
 		switch m := &d.members[i]; {
@@ -236,9 +236,9 @@ func (d *draft) finish() []cluster.Member {
 			m.Role = cluster.Full
 		case urgent && (m.Role == cluster.Joiner || !d.awaitsReturn()) || d.s.damaged(d.p.node(m.Node)):
 			m.Role = cluster.Joiner
-		case !d.s.record.isHome(m.Node) && d.succeeds(*m):
+		case !d.s.record.IsHome(m.Node) && d.succeeds(*m):
 			m.Role = cluster.Joiner
-		case !d.s.record.isHome(m.Node):
+		case !d.s.record.IsHome(m.Node):
 			m.Role = cluster.StandIn
 		case m.Role == cluster.StandIn && d.mayCopy(d.p.node(m.Node)):
 			m.Role = cluster.Joiner
@@ -258,7 +258,7 @@ func (d *draft) finish() []cluster.Member {
 }
 
 // rank puts full members in home order, with others in the middle, and joiners last.
-func (d *draft) rank(m cluster.Member) int {
+func (d *proposal) rank(m cluster.Member) int {
 	home := d.s.record.Home
 	if m.Role != cluster.Full {
 		return 2 * len(home)
@@ -270,11 +270,11 @@ func (d *draft) rank(m cluster.Member) int {
 }
 
 // seniority is m's place in the current chain. Newcomers sort last.
-func (d *draft) seniority(m cluster.Member) uint { return uint(d.s.record.Config.Index(m.Peer)) }
+func (d *proposal) seniority(m cluster.Member) uint { return uint(d.s.record.Config.Index(m.Peer)) }
 
 // actingHead picks the head while the home head is away. A head that is still
 // there stays, since a change of head leaves requests in doubt.
-func (d *draft) actingHead(full []cluster.Member) int {
+func (d *proposal) actingHead(full []cluster.Member) int {
 	old := d.s.record.Config.FullMembers()
 	if len(old) > 0 && slices.Contains(full, old[0]) {
 		return slices.Index(full, old[0])

@@ -12,7 +12,7 @@ import (
 // its report, and only one out of contact by the record.
 func (p *Planner) dropCopies(s *shard) {
 	r := s.record
-	keeps := func(n *node) bool { return slices.Contains(s.members, n) || r.isHome(n.Node) || r.barred(n.Node) }
+	keeps := func(n *node) bool { return slices.Contains(s.members, n) || r.IsHome(n.Node) || r.Barred(n.Node) }
 	former := slices.DeleteFunc(slices.Clone(r.Former), func(m cluster.Member) bool {
 		n := p.node(m.Node)
 		return n.gone() || slices.Contains(s.members, n) || n.inContact() && !keeps(n)
@@ -43,7 +43,7 @@ func (p *Planner) keepCopies(s *shard) {
 	}
 	p.edit(s, func(r *ShardRecord) {
 		for _, peer := range r.Config.Drop {
-			r.remember(peer)
+			rememberCopy(r, peer)
 		}
 		r.Config.Drop = nil
 	})

@@ -27,10 +27,12 @@ type Sighting struct {
 	Last  cluster.Position `json:"last,omitzero"`
 }
 
-func (c piece) sighting() Sighting { return Sighting{c.from.Node, c.Table.Newest(), c.Last} }
+func (c piece) sighting() Sighting {
+	return Sighting{Node: c.from.Node, Taken: c.Table.Newest(), Last: c.Last}
+}
 
-// compare tells whether now is more or less than its node has shown before.
-func (e *Evidence) compare(now Sighting) int {
+// compareSighting tells whether now is more or less than its node has shown before.
+func compareSighting(e *Evidence, now Sighting) int {
 	var before Sighting
 	if i := slices.IndexFunc(e.Shown, func(s Sighting) bool { return s.Node == now.Node }); i >= 0 {
 		before = e.Shown[i]
@@ -58,7 +60,7 @@ func (p *Planner) keepEvidence(s *shard) {
 		if committed := later(c.Committed, c.Database); committed.Compare(e.Committed) > 0 {
 			e.Committed, news = committed, true
 		}
-		if now := c.sighting(); indexOf(s.record.LastOpen, n.Node) >= 0 && e.compare(now) > 0 {
+		if now := c.sighting(); indexOf(s.record.LastOpen, n.Node) >= 0 && compareSighting(&e, now) > 0 {
 			others := slices.DeleteFunc(slices.Clone(e.Shown), func(old Sighting) bool { return old.Node == n.Node })
 			e.Shown, news = append(others, now), true
 		}
@@ -68,22 +70,22 @@ func (p *Planner) keepEvidence(s *shard) {
 	}
 }
 
-// proven returns a position that the history is known to have reached. No recovery ends below it unless the loss is accepted.
+// provenEntry returns a position that the history is known to have reached. No recovery ends below it unless the loss is accepted.
 // An epoch opens only once every member has logged its opening entry.
-func (r *ShardRecord) proven() cluster.Position {
+func provenEntry(r *ShardRecord) cluster.Position {
 	return later(r.Evidence.Committed, cluster.Position{Epoch: r.Config.LastOpened()})
 }
 
-// tip returns the last entry, up to last, that may have committed. An epoch that never opened has only its opening
+// Tip returns the last entry, up to last, that may have committed. An epoch that never opened has only its opening
 // entry, which outranks the writes before it and stands for none.
-func (r *ShardRecord) tip(table cluster.EpochTable, last cluster.Position) cluster.Position {
+func (r *ShardRecord) Tip(table cluster.EpochTable, last cluster.Position) cluster.Position {
 	opened := r.Config.LastOpened()
 	unopened := func(e cluster.Epoch) bool {
 		// A record of release 0.2.0 may not say which epoch opened last.
 		return e > opened && (opened > 0 && !r.Unsure || r.Rebuilt && e.Generation() == r.Config.Epoch.Generation())
 	}
 	for unopened(last.Epoch) {
-		last = previous(table, last)
+		last = Previous(table, last)
 	}
 	return last
 }

@@ -298,7 +298,7 @@ func TestAnOldServiceIsHaltedByAMemoOfAnyEpochThatItHasReused(t *testing.T) {
 	}
 	w.awaitWhole(10 * time.Second)
 	w.changeEpoch(w.machines[0])
-	seal, second, others := first.Epoch+1, w.state.Shard(0).Rifts.until(), first.Members[:2]
+	seal, second, others := first.Epoch+1, w.state.Shard(0).Rifts.Until(), first.Members[:2]
 	for name, c := range map[string]struct {
 		cluster.Memo
 		halts bool
@@ -355,7 +355,7 @@ func TestARestartedServiceStepsAsideIfOnlySomeMembersHaveRestarted(t *testing.T)
 func TestAStepAsideLeavesNoOpeningOfTheHistoryInItsRift(t *testing.T) {
 	chain := []cluster.Member{{Peer: cluster.Peer{Node: "a", Run: 77}, Role: cluster.Full}}
 	r := &ShardRecord{Config: cluster.Config{Epoch: 5, Follows: 4, Members: chain}, Unconfirmed: true}
-	if rifts := r.next(chain).Rifts; rifts.around(entry(5, 30)) != nil || rifts.around(entry(6, 31)) == nil {
+	if rifts := nextEpoch(r, chain).Rifts; rifts.Around(entry(5, 30)) != nil || rifts.Around(entry(6, 31)) == nil {
 		t.Errorf("after epoch 5 the rifts are %v", rifts)
 	}
 }
@@ -379,7 +379,7 @@ func TestARestartedServiceStepsAsideOnlyIfAMemberIsUnheard(t *testing.T) {
 		if r := chain[0].copies[0]; !heard {
 			r.table = r.table.Branch(entry(before.Epoch+1, r.prefix-3))
 			w.start(chain[0])
-			w.await(10*time.Second, "an alarm for the writes of a later epoch", func() bool { return w.state.Shard(0).alarmed(chain[0].Node) })
+			w.await(10*time.Second, "an alarm for the writes of a later epoch", func() bool { return w.state.Shard(0).Alarmed(chain[0].Node) })
 		}
 	}
 }

@@ -61,8 +61,8 @@ type NodeInfo struct {
 // Nodes describes the nodes in the map, sorted by name.
 func (p *Planner) Nodes() []NodeInfo {
 	var infos []NodeInfo
-	for _, v := range p.state.nodes.after(0) {
-		infos = p.AppendNode(infos, v.Record.Name)
+	for _, r := range p.state.NodesAfter(0) {
+		infos = p.AppendNode(infos, r.Name)
 	}
 	slices.SortFunc(infos, func(a, b NodeInfo) int { return cmp.Compare(a.Name, b.Name) })
 	return infos
@@ -70,7 +70,7 @@ func (p *Planner) Nodes() []NodeInfo {
 
 // AppendNode adds the description of one node, if it is in the map.
 func (p *Planner) AppendNode(infos []NodeInfo, name cluster.NodeName) []NodeInfo {
-	n, record := p.nodes[name], p.state.nodes.get(name)
+	n, record := p.nodes[name], p.state.Node(name)
 	if n == nil || record == nil || record.Removed {
 		return infos
 	}
@@ -184,7 +184,7 @@ func (p *Planner) explainChain(s *shard, e *Explanation) {
 			e.note("%s %s", e.waitFor(n), faultWords[c])
 		case m.Role == cluster.Joiner:
 			e.note("%s is catching up", e.waitFor(n))
-		case m.Role == cluster.StandIn && r.isHome(m.Node):
+		case m.Role == cluster.StandIn && r.IsHome(m.Node):
 			e.note("%s logs new writes, and waits for its turn to copy the rest", n.Node)
 		case m.Role == cluster.StandIn:
 			e.note("%s stands in", n.Node)
@@ -204,7 +204,7 @@ func (p *Planner) explainChain(s *shard, e *Explanation) {
 		e.note("fewer than the %d nodes of min-copies are up", p.settings.MinCopies)
 	}
 	for _, n := range s.home {
-		if _, away := s.record.absence(n.Node); away && !e.Whole && !slices.Contains(s.members, n) && !n.gone() {
+		if _, away := s.record.AbsenceOf(n.Node); away && !e.Whole && !slices.Contains(s.members, n) && !n.gone() {
 			left := p.graceLeft(s, n).Round(time.Second)
 			e.note("waiting for %s, whose copy is rebuilt elsewhere after %v", e.waitFor(n), left)
 		}

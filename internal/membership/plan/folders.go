@@ -73,12 +73,12 @@ func (p *Planner) doubtFolders(s *shard) {
 	var doubted []cluster.NodeName
 	for _, f := range s.knownCopies() {
 		n := f.of
-		if f.taken < r.Rifts.until() && !slices.Contains(r.Passed, n.Peer) && r.Config.Index(n.Peer) < 0 && !r.late(n.Node) && !n.removed() {
+		if f.taken < r.Rifts.Until() && !slices.Contains(r.Passed, n.Peer) && r.Config.Index(n.Peer) < 0 && !r.IsLate(n.Node) && !n.removed() {
 			doubted = append(doubted, n.Node)
 		}
 	}
 	if len(doubted) > 0 {
-		p.edit(s, func(r *ShardRecord) { r.makeLate(doubted...) })
+		p.edit(s, func(r *ShardRecord) { r.MakeLate(doubted...) })
 	}
 }
 

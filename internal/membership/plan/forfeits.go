@@ -28,7 +28,7 @@ func (s *shard) explainForfeits(e *Explanation) {
 	if len(forfeits) > 0 {
 		// For a node with an alarm, the command would act on that.
 		calm := max(slices.IndexFunc(s.members, func(n *node) bool {
-			return !s.record.alarmed(n.Node) && !slices.Contains(s.record.Aside, n.Node)
+			return !s.record.Alarmed(n.Node) && !slices.Contains(s.record.Aside, n.Node)
 		}), 0)
 		e.note("any writes to them that it has acknowledged since are lost (`catena discard %s --shard %d` ends this warning)", s.members[calm].Node, s.id)
 	}

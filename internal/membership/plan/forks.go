@@ -37,20 +37,20 @@ func (p *Planner) noteResumed(s *shard) {
 }
 
 // missedBy returns the NodeRecord.Missed of a node. One that the service has never heard of has missed everything.
-func (s *State) missedBy(name cluster.NodeName) cluster.MapVersion {
-	return cmp.Or(s.nodes.get(name), &NodeRecord{Missed: 1}).Missed
+func missedBy(s *State, name cluster.NodeName) cluster.MapVersion {
+	return cmp.Or(s.Node(name), &NodeRecord{Missed: 1}).Missed
 }
 
 // resumedWithout takes a NodeRecord.Missed.
-func (r *ShardRecord) resumedWithout(missed cluster.MapVersion) bool {
+func resumedWithout(r *ShardRecord, missed cluster.MapVersion) bool {
 	return missed > 0 && r.Resumed >= missed
 }
 
 // refuseBehind returns the refusal of a halted service.
 func (p *Planner) refuseBehind(r *cluster.Registration) error {
-	if p.state.surpassedBy(r) != "" {
+	if surpassedBy(p.state, r) != "" {
 		// A run that this leader or an earlier one has admitted is of this history, whatever map a peer has given it since.
-		followed := p.registered(r.Peer) != nil || r.Firsthand != nil && p.state.disowns(r.Firsthand) == ""
+		followed := p.registered(r.Peer) != nil || r.Firsthand != nil && disowns(p.state, r.Firsthand) == ""
 		if p.noteForks(r); !followed {
 			return ErrBehind
 		}
@@ -58,7 +58,7 @@ func (p *Planner) refuseBehind(r *cluster.Registration) error {
 	// Only what has committed counts, since this leader may merely have been deposed.
 	var fork Fork
 	for _, m := range r.Memos {
-		if _, forked := slices.BinarySearch(p.state.forked, m.Shard); forked {
+		if _, forked := slices.BinarySearch(p.state.Forked(), m.Shard); forked {
 			fork.Shards = append(fork.Shards, m.Shard)
 		}
 	}
@@ -74,23 +74,23 @@ func (p *Planner) noteForks(r *cluster.Registration) {
 		// Its next registration has its map.
 		return
 	}
-	missed := p.state.missedBy(r.Node)
+	missed := missedBy(p.state, r.Node)
 	if missed == 0 {
 		return
 	}
 	suspect := func(id cluster.ShardID) {
-		if record := p.state.Shard(id); record != nil && record.resumedWithout(missed) && !p.state.sharedWith(r.Firsthand, record) {
+		if record := p.state.Shard(id); record != nil && resumedWithout(record, missed) && !sharedWith(p.state, r.Firsthand, record) {
 			p.forked[id] = true
 		}
 	}
 	rangesMove := p.countShown([]caller{{Registration: r}}) > 0
 	for id := range cluster.ShardID(p.state.ShardCount()) {
-		if rangesMove || p.state.neverOpened(id, r.Firsthand.Of(id)) {
+		if rangesMove || neverOpened(p.state, id, r.Firsthand.Of(id)) {
 			suspect(id)
 		}
 	}
 	for _, m := range r.Memos {
-		if record := p.state.Shard(m.Shard); record != nil && (m.Highest > record.Config.Epoch || p.state.pasts[m.Shard].contradicted(m) != 0) {
+		if record := p.state.Shard(m.Shard); record != nil && (m.Highest > record.Config.Epoch || p.state.Past(m.Shard).Contradicted(m) != 0) {
 			suspect(m.Shard)
 		}
 	}
@@ -98,10 +98,10 @@ func (p *Planner) noteForks(r *cluster.Registration) {
 
 // dueForks returns all forked shards, or nil if the state has them.
 func (p *Planner) dueForks() (all []cluster.ShardID) {
-	for _, id := range p.state.forked {
+	for _, id := range p.state.Forked() {
 		p.forked[id] = true
 	}
-	if len(p.forked) == len(p.state.forked) {
+	if len(p.forked) == len(p.state.Forked()) {
 		return nil
 	}
 	for id := range cluster.ShardID(p.state.ShardCount()) {
@@ -113,28 +113,28 @@ func (p *Planner) dueForks() (all []cluster.ShardID) {
 }
 
 // sharedWith reports whether the map has an epoch that this service has opened since the shard's last rift.
-func (s *State) sharedWith(f *cluster.Firsthand, record *ShardRecord) bool {
+func sharedWith(s *State, f *cluster.Firsthand, record *ShardRecord) bool {
 	id := record.Config.Shard
-	ours, _ := s.pasts[id].find(f.Of(id))
-	return ours != nil && ours.Opened && ours.Epoch >= record.Rifts.until()
+	ours, _ := s.Past(id).Find(f.Of(id))
+	return ours != nil && ours.Opened && ours.Epoch >= record.Rifts.Until()
 }
 
-func (s *State) neverOpened(id cluster.ShardID, e cluster.Epoch) bool {
-	return s.pasts[id].contradicted(cluster.Memo{Opened: e}) != 0
+func neverOpened(s *State, id cluster.ShardID, e cluster.Epoch) bool {
+	return s.Past(id).Contradicted(cluster.Memo{Opened: e}) != 0
 }
 
 // disowns says what the map has that this service never gave out, if anything.
-func (s *State) disowns(f *cluster.Firsthand) string {
+func disowns(s *State, f *cluster.Firsthand) string {
 	switch {
 	case f == nil:
 		return ""
-	case f.Version > s.version:
+	case f.Version > s.Version():
 		return fmt.Sprintf("version %d", f.Version)
-	case f.Version.Generation() == s.binding.Generation && len(f.Opened) > s.ShardCount():
+	case f.Version.Generation() == s.Binding().Generation && len(f.Opened) > s.ShardCount():
 		return fmt.Sprintf("%d shards", len(f.Opened))
 	}
 	for id, epoch := range f.Opened {
-		if s.neverOpened(cluster.ShardID(id), epoch) {
+		if neverOpened(s, cluster.ShardID(id), epoch) {
 			return fmt.Sprintf("epoch %d of shard %d", epoch, id)
 		}
 	}

@@ -37,7 +37,7 @@ func (r *ShardRecord) upgraded(format int) *ShardRecord {
 		return r
 	}
 	next, table := *r, r.CheckedTable.Table
-	next.format1, next.Tracing = format1{}, tracingDue
+	next.format1, next.Tracing = format1{}, TracingDue
 	for _, late := range r.LateTables {
 		if late.Table.Newest() > table.Newest() || late.Table.Newest() == table.Newest() && len(late.Table) > len(table) {
 			table = late.Table
@@ -45,15 +45,15 @@ func (r *ShardRecord) upgraded(format int) *ShardRecord {
 	}
 	if len(table) > 0 {
 		seal := table[len(table)-1]
-		e := ending{table: table[:len(table)-1], end: previous(table, seal)}
-		next.Rifts = riftsIn(e.table).after(e, seal.Epoch+1)
+		before, end := table[:len(table)-1], Previous(table, seal)
+		next.Rifts = RiftsIn(before).After(before, end, seal.Epoch+1)
 		// A word that stands was given for no less than that recovery chose.
-		if r.hasWord() && seal.Epoch > r.Config.LastOpened() {
-			next.Reach = r.tip(e.table, e.end)
+		if r.HasWord() && seal.Epoch > r.Config.LastOpened() {
+			next.Reach = r.Tip(before, end)
 		}
 	}
 	// An order to discard was bound to no copy.
 	next.Config.Discard = nil
-	next.forgetDiscards()
+	next.ForgetDiscards()
 	return &next
 }

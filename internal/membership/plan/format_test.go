@@ -31,7 +31,7 @@ func TestRecordsOfFormat1KeepTheirRecoveries(t *testing.T) {
 	if other := replayed.Shard(0); !bytes.Equal(encode(t, r), encode(t, other)) {
 		t.Errorf("the snapshot gives %+v, and the changes %+v", r, other)
 	}
-	if !slices.Equal(r.Rifts, Rifts{{End: entry(1, 101), Until: 3}}) || !r.late("n0003") || !r.alarmed("n0003") {
+	if !slices.Equal(r.Rifts, Rifts{{End: entry(1, 101), Until: 3}}) || !r.IsLate("n0003") || !r.Alarmed("n0003") {
 		t.Errorf("the recovery is forgotten: %+v", r)
 	}
 	if a := r.Alarms[0]; a.Unwanted || a.Discard || len(r.Config.Discard) > 0 {

@@ -21,7 +21,8 @@ type Absence struct {
 	Since time.Duration    `json:"since_ns"`
 }
 
-func (r *ShardRecord) absence(name cluster.NodeName) (Absence, bool) {
+// AbsenceOf returns a home node's absence, and whether its grace period has begun.
+func (r *ShardRecord) AbsenceOf(name cluster.NodeName) (Absence, bool) {
 	if i := slices.IndexFunc(r.Away, func(a Absence) bool { return a.Node == name }); i >= 0 {
 		return r.Away[i], true
 	}
@@ -36,7 +37,7 @@ func (p *Planner) noteAbsences(s *shard) {
 	}
 	var away []Absence
 	for _, n := range s.home {
-		a, known := s.record.absence(n.Node)
+		a, known := s.record.AbsenceOf(n.Node)
 		if !known {
 			a = Absence{n.Node, p.clock}
 		}
@@ -51,7 +52,7 @@ func (p *Planner) noteAbsences(s *shard) {
 
 // graceLeft returns how much longer s waits for its home node n, which is not a full member.
 func (p *Planner) graceLeft(s *shard, n *node) time.Duration {
-	if a, known := s.record.absence(n.Node); known {
+	if a, known := s.record.AbsenceOf(n.Node); known {
 		return max(a.Since+p.options.StandInGrace-p.clock, 0)
 	}
 	return p.options.StandInGrace
@@ -63,7 +64,7 @@ func (p *Planner) waitOut(s *shard, n *node) bool {
 	if left == 0 {
 		return false
 	}
-	p.clockDue = p.clockDue || p.clock-p.state.clock >= step/2
+	p.clockDue = p.clockDue || p.clock-p.state.Clock() >= step/2
 	p.retry(s, min(left, step-p.now%step))
 	return true
 }

@@ -21,9 +21,9 @@ func TestNewLeadersGoOnWithTheGracePeriod(t *testing.T) {
 	w.want(w.now-start >= grace, "the rebuild started after %v", w.now-start)
 	w.awaitWhole(5 * time.Second)
 	w.run(time.Second)
-	clock := w.state.clock
+	clock := w.state.Clock()
 	w.run(5 * time.Second)
-	w.want(w.state.clock == clock, "the changes went on for %v after the rebuild", w.state.clock-clock)
+	w.want(w.state.Clock() == clock, "the changes went on for %v after the rebuild", w.state.Clock()-clock)
 }
 
 func TestTimeWithoutALeaderUsesUpNoGrace(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 // shelter moves the full members that are overworked to the middle, the head first. No client calls them
 // there, and in a wide cluster most of a node's packets are its clients' (journal/weak-machines.md).
-func (d *draft) shelter(full []cluster.Member) {
+func (d *proposal) shelter(full []cluster.Member) {
 	if len(full) < 3 {
 		return
 	}

@@ -9,18 +9,20 @@ import (
 // A node is late while its copy may have writes that lie in a rift. It joins no chain of the shard and keeps
 // the copy, until its holdings show that it has none. If it has, it stays late under an alarm.
 
-func (r *ShardRecord) late(name cluster.NodeName) bool { return slices.Contains(r.Config.Late, name) }
+// IsLate reports whether the node's copy must be checked before it joins a chain.
+func (r *ShardRecord) IsLate(name cluster.NodeName) bool { return slices.Contains(r.Config.Late, name) }
 
-func (r *ShardRecord) makeLate(names ...cluster.NodeName) {
+// MakeLate has the nodes' copies checked before they join a chain.
+func (r *ShardRecord) MakeLate(names ...cluster.NodeName) {
 	for _, name := range names {
-		if !r.late(name) {
+		if !r.IsLate(name) {
 			r.Config.Late = append(slices.Clip(r.Config.Late), name)
 		}
 	}
 }
 
-// pass lets in the copy that this run has shown.
-func (r *ShardRecord) pass(peer cluster.Peer) {
+// passRun lets in the copy that this run has shown.
+func passRun(r *ShardRecord, peer cluster.Peer) {
 	r.Config.Late = slices.DeleteFunc(slices.Clone(r.Config.Late), func(name cluster.NodeName) bool { return name == peer.Node })
 	if len(r.Rifts) > 0 {
 		r.Passed = append(slices.DeleteFunc(slices.Clone(r.Passed), func(old cluster.Peer) bool { return old.Node == peer.Node }), peer)
@@ -33,19 +35,19 @@ func (p *Planner) checkLate(s *shard) {
 	choosing := s.record.Config.Recovery != nil && s.record.Config.Recovery.Assembly == nil
 	for _, n := range p.lookUp(s.record.Config.Late) {
 		if n.removed() {
-			p.edit(s, func(r *ShardRecord) { r.pass(n.Peer) })
+			p.edit(s, func(r *ShardRecord) { passRun(r, n.Peer) })
 		}
 		holdings := s.claim(n, n.Peer).Holdings
 		if holdings == nil || n.gone() || choosing {
 			continue
 		}
-		alarm := s.record.alarm(n.Node)
-		switch write, rift := s.record.Rifts.leftOut(holdings); {
+		alarm := s.record.AlarmOf(n.Node)
+		switch write, rift := s.record.Rifts.LeftOut(holdings); {
 		case rift == nil && alarm == nil:
-			p.edit(s, func(r *ShardRecord) { r.pass(n.Peer) })
+			p.edit(s, func(r *ShardRecord) { passRun(r, n.Peer) })
 		case rift == nil || alarm != nil && alarm.Write == write:
 		case !s.missedByAssembly(n, write):
-			p.edit(s, func(r *ShardRecord) { r.raise(leftOutAlarm(n.Peer, write, rift)) })
+			p.edit(s, func(r *ShardRecord) { r.RaiseAlarm(leftOutAlarm(n.Peer, write, rift)) })
 		case n.usable():
 			p.seal(s)
 			return
@@ -58,5 +60,5 @@ func (p *Planner) checkLate(s *shard) {
 func (s *shard) missedByAssembly(n *node, write cluster.Position) bool {
 	recovery := s.record.Config.Recovery
 	return recovery != nil && s.turn(n) == 0 && !slices.Contains(recovery.Assembly.Sources, n.Peer) &&
-		write.Compare(s.record.tip(recovery.Assembly.Table, recovery.Assembly.End)) > 0
+		write.Compare(s.record.Tip(recovery.Assembly.Table, recovery.Assembly.End)) > 0
 }

@@ -43,7 +43,7 @@ func TestAForcedRecoveryKeepsTheCopyOfAFormerMember(t *testing.T) {
 	w.start(former)
 	w.run(5 * time.Second)
 	w.want(former.copies[0] != nil, "the only copy of acknowledged entries was erased, with no alarm")
-	w.want(w.state.Shard(0).barred(former.Node), "the copy is not protected")
+	w.want(w.state.Shard(0).Barred(former.Node), "the copy is not protected")
 }
 
 // A recovery goes on from an older copy, without the node that has the newest writes. Its head logs an
@@ -82,7 +82,7 @@ func TestASecondSealKeepsTheCopyOfALateNode(t *testing.T) {
 			w.await(10*time.Second, "a second assembly", func() bool { return w.config(0).Recovery.Assembly != nil })
 
 			if a := w.config(0).Recovery.Assembly; !a.Table.Has(at(acknowledged)) {
-				w.want(w.state.Shard(0).barred(holder.Node), "history ends at %v, and the only copy of the entries up to %v is not protected", a.End, at(acknowledged))
+				w.want(w.state.Shard(0).Barred(holder.Node), "history ends at %v, and the only copy of the entries up to %v is not protected", a.End, at(acknowledged))
 			}
 		})
 	}
@@ -118,7 +118,7 @@ func TestAcceptLossKeepsTheCopyOfANodeThatReportedAndLeft(t *testing.T) {
 			holder.isolated, holder.registered = false, false
 			w.run(5 * time.Second)
 			w.want(holder.copies[0] != nil, "the only copy of %d acknowledged entries was erased, with no alarm", acknowledged)
-			w.want(w.state.Shard(0).barred(holder.Node), "the copy is not protected")
+			w.want(w.state.Shard(0).Barred(holder.Node), "the copy is not protected")
 		})
 	}
 }
@@ -146,7 +146,7 @@ func TestALateNodeIsCheckedAgainstEveryForcedRecovery(t *testing.T) {
 	w.awaitWrites(10 * time.Second)
 	w.start(late)
 	w.run(time.Second)
-	w.want(w.state.Shard(0).alarmed(late.Node), "the only copy of the first writes has no alarm: %+v", w.state.Shard(0))
+	w.want(w.state.Shard(0).Alarmed(late.Node), "the only copy of the first writes has no alarm: %+v", w.state.Shard(0))
 }
 
 // The log of a replica with a damaged database may be the only record of the newest writes.
@@ -163,7 +163,7 @@ func TestAForcedRecoveryKeepsTheLogOfADamagedMember(t *testing.T) {
 	w.wantWaiting(20*time.Second, "accept the loss")
 	w.commit(w.planner.AcceptLoss(0))
 	w.awaitWrites(10 * time.Second)
-	w.want(w.state.Shard(0).alarmed(chain[0].Node), "the damaged copy has no alarm: %+v", w.state.Shard(0))
+	w.want(w.state.Shard(0).Alarmed(chain[0].Node), "the damaged copy has no alarm: %+v", w.state.Shard(0))
 }
 
 func TestOnlyAForcedRecoveryBeginsAnEra(t *testing.T) {
@@ -189,7 +189,7 @@ func TestOnlyAForcedRecoveryBeginsAnEra(t *testing.T) {
 func salvage(s *shard, answers *tally) *cluster.Assembly {
 	r := *s.record
 	r.Config, s.record = cluster.Config{Epoch: 40, Follows: 39}, &r
-	answers.best = r.farthest(answers.sources)
+	answers.best = farthest(&r, answers.sources)
 	return answers.salvage(s)
 }
 
@@ -234,12 +234,12 @@ func TestASealAsksEveryNodeThatKeepsACopy(t *testing.T) {
 	s := w.planner.shards[0]
 	w.planner.edit(s, func(r *ShardRecord) {
 		r.Config.Recovery = &cluster.Recovery{Asked: append(slices.Clip(recovery.Asked), keeper.Node)}
-		r.assign(recovery.Assembly, &tally{forced: true})
+		assign(r, recovery.Assembly, &tally{forced: true})
 		r.Alarms = []Alarm{{Peer: keeper.Peer}}
 	})
 	for range 2 {
 		w.planner.seal(s)
-		w.want(s.record.barred(keeper.Node) && slices.Contains(s.record.Config.Recovery.Asked, keeper.Node), "%s is forgotten: %+v", keeper.Node, s.record)
+		w.want(s.record.Barred(keeper.Node) && slices.Contains(s.record.Config.Recovery.Asked, keeper.Node), "%s is forgotten: %+v", keeper.Node, s.record)
 	}
 }
 
@@ -257,7 +257,7 @@ func TestASalvageDoesNotGoOnFromADatabaseBelowTheTable(t *testing.T) {
 		{from: s.members[2], Holdings: log},
 	}}
 	answers.sources[2].tip = log.Last
-	answers.pieces, answers.disks, answers.best = answers.sources, answers.sources[2:], s.record.farthest(answers.sources)
+	answers.pieces, answers.disks, answers.best = answers.sources, answers.sources[2:], farthest(s.record, answers.sources)
 	a, _ := answers.assemble(s)
 	w.want(a == nil, "the assembly is %+v", a)
 	a = salvage(s, answers)

@@ -29,7 +29,7 @@ func (p *Planner) refuseOldProgram(r *cluster.Registration) error {
 		return nil
 	}
 	p.oldProgramAt = p.clock
-	if err := p.checkProgram(r); p.state.levels.Pinned >= release.Lowest {
+	if err := p.checkProgram(r); p.state.Levels().Pinned >= release.Lowest {
 		return err
 	}
 	return fmt.Errorf("the program of node %q knows only level %d, and the members have a later one: %w", r.Node, r.Knows, release.ErrTooOld)
@@ -45,10 +45,10 @@ func (p *Planner) raiseToLowest() *Change {
 		return nil
 	}
 	c := &Change{Base: p.synced}
-	if p.state.levels.Pinned < release.Lowest {
-		c.raise(release.Levels{Pinned: release.Lowest})
+	if p.state.Levels().Pinned < release.Lowest {
+		c.RaiseLevels(release.Levels{Pinned: release.Lowest})
 	} else {
-		c.raise(p.state.levels.Join(release.At(release.Lowest)))
+		c.RaiseLevels(p.state.Levels().Join(release.At(release.Lowest)))
 	}
 	return c
 }

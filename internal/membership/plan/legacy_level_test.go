@@ -13,7 +13,7 @@ import (
 func oldWorld(t *testing.T, level release.Level) *world {
 	w := newWorld(t, 4, 4, 4, Options{})
 	w.kill(w.machines...)
-	w.state.levels = release.At(level)
+	w.rewriteSnapshot("levels", release.At(level))
 	for _, m := range w.machines {
 		m.Levels = release.At(level)
 	}

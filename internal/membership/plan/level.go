@@ -34,7 +34,7 @@ func (p *Planner) Laggards(level release.Level) (l Laggards) {
 			l.Older = append(l.Older, n.Node)
 		case n.session == 0:
 			l.Unheard = append(l.Unheard, n.Node)
-		case inChain && n.Levels.Pinned < min(level, p.state.levels.Pinned):
+		case inChain && n.Levels.Pinned < min(level, p.state.Levels().Pinned):
 			l.Storing = append(l.Storing, n.Node)
 		}
 	}
@@ -48,7 +48,7 @@ func (p *Planner) Laggards(level release.Level) (l Laggards) {
 func (p *Planner) Upgrade(level release.Level) (*Change, error) {
 	p.sync()
 	switch l := p.Laggards(level); {
-	case level <= p.state.levels.Pinned:
+	case level <= p.state.Levels().Pinned:
 		return nil, nil
 	case len(l.Older) > 0:
 		return nil, fmt.Errorf("these nodes run a program that does not know level %d: %s", level, joinNames(l.Older))
@@ -56,19 +56,19 @@ func (p *Planner) Upgrade(level release.Level) (*Change, error) {
 		return nil, fmt.Errorf("the service has not heard which program these nodes run: %s", joinNames(l.Unheard))
 	}
 	c := &Change{Base: p.synced}
-	c.raise(release.Levels{Pinned: level})
+	c.RaiseLevels(release.Levels{Pinned: level})
 	return c, nil
 }
 
-// raise also gives the change a format at which any member that does not know the level stops.
-func (c *Change) raise(l release.Levels) {
+// RaiseLevels has the change raise the levels to l, and gives it a format at which any member that does not know the level stops.
+func (c *Change) RaiseLevels(l release.Levels) {
 	c.Levels = c.Levels.Join(l)
 	c.Format = formatAt(c.Levels.Pinned)
 }
 
 // dueLevels returns the levels that the state should have after the next change.
 func (p *Planner) dueLevels() release.Levels {
-	switch l := p.state.levels; {
+	switch l := p.state.Levels(); {
 	case !p.state.Placed() && len(p.shards[0].home) > 0:
 		return l.Join(release.At(p.firstLevel()))
 	case l.Pinned < p.provenLevel:
@@ -94,7 +94,7 @@ func (p *Planner) firstLevel() release.Level {
 
 // checkProgram refuses a run that does not know the pinned level.
 func (p *Planner) checkProgram(r *cluster.Registration) error {
-	pinned := max(p.state.levels.Pinned, p.provenLevel, release.Lowest)
+	pinned := max(p.state.Levels().Pinned, p.provenLevel, release.Lowest)
 	// Another process that merely claims the name says nothing about a node that is in contact.
 	if n := p.nodes[r.Node]; n != nil && (n.Run == r.Run || !n.inContact()) {
 		n.outdated = r.Knows < pinned
@@ -111,7 +111,7 @@ const replaceProgram = "start it with the cluster's release, and with the folder
 // the members' folders have gone back. Its node would use that level, so the service pins it again.
 func (p *Planner) checkFolderLevel(r *cluster.Registration) error {
 	level := r.Levels.InForce
-	if level <= max(p.state.levels.Pinned, p.provenLevel) {
+	if level <= max(p.state.Levels().Pinned, p.provenLevel) {
 		return nil
 	}
 	for _, name := range p.Laggards(level).Older {

@@ -102,7 +102,7 @@ func (p *Planner) dependsOn(n *node, such func(cluster.RunID) bool) bool {
 		return o != n && m.Role == cluster.Full && o.Peer == m.Peer && o.inContact()
 	}
 	return slices.ContainsFunc(n.shards, func(id cluster.ShardID) bool {
-		members := p.shards[id].record.lastOpen()
+		members := p.shards[id].record.LastOpenMembers()
 		i := indexOf(members, n.Node)
 		return i >= 0 && such(members[i].Run) && !slices.ContainsFunc(members, other)
 	})

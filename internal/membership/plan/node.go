@@ -135,7 +135,7 @@ func (n *node) wantedRecord() (NodeRecord, bool) {
 	if n.inContact() || n.session > 0 && n.Run != r.Run {
 		r.Node = mapNode(&n.Registration)
 		r.PID, r.Dir, r.Release, r.Destroyed, r.Unjudged = n.PID, n.Dir, n.Release, false, false
-		r.follow(n.record.removedRuns())
+		r.Follow(n.record.RemovedRuns())
 		r.Roots = n.roots()
 	}
 	if r.Clones, r.Missed = n.knownClones(), cmp.Or(r.Missed, n.missed); n.session > 0 {

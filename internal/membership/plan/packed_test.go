@@ -15,15 +15,15 @@ func TestARebuildJudgesACopyOfAnyEpochInItsTable(t *testing.T) {
 		table = append(table, entry(cluster.Epoch(2*i+1), cluster.Seq(10*i+1)))
 	}
 	rebuilt := ShardRecord{Config: cluster.Config{Epoch: 1000, Follows: table.Newest()}, Rebuilt: true}
-	rebuilt.follow(ending{table: table, end: entry(table.Newest(), 2000)}, &tally{forced: true})
+	followEnding(&rebuilt, ending{table: table, end: entry(table.Newest(), 2000)}, &tally{forced: true})
 	var r ShardRecord
 	if err := json.Unmarshal(encode(t, &rebuilt), &r); err != nil {
 		t.Fatal(err)
 	}
 	for _, opening := range table[:len(table)-1] {
 		kept, dropped := entry(opening.Epoch, opening.Seq+9), entry(opening.Epoch, opening.Seq+10)
-		if r.Rifts.lose(kept, opening) || !r.Rifts.lose(dropped, opening) {
-			t.Fatalf("entry %v lies in %+v, and entry %v in %+v", kept, r.Rifts.around(kept), dropped, r.Rifts.around(dropped))
+		if lose(r.Rifts, kept, opening) || !lose(r.Rifts, dropped, opening) {
+			t.Fatalf("entry %v lies in %+v, and entry %v in %+v", kept, r.Rifts.Around(kept), dropped, r.Rifts.Around(dropped))
 		}
 	}
 }
@@ -31,8 +31,8 @@ func TestARebuildJudgesACopyOfAnyEpochInItsTable(t *testing.T) {
 func TestPackedRiftsComeBackWholeAndAreVagueToAReaderThatIgnoresThem(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	var rifts Rifts
-	for len(rifts) < maxRifts {
-		end := entry(rifts.until()+cluster.Epoch(random.IntN(3)), cluster.Seq(random.Uint64()>>(1+random.IntN(63))))
+	for len(rifts) < MaxRifts {
+		end := entry(rifts.Until()+cluster.Epoch(random.IntN(3)), cluster.Seq(random.Uint64()>>(1+random.IntN(63))))
 		rifts = append(rifts, Rift{End: end, Until: end.Epoch + cluster.Epoch(1+random.IntN(epochScatter)), Vague: random.IntN(9) == 0})
 		var whole Rifts
 		var plain []Rift
@@ -43,7 +43,7 @@ func TestPackedRiftsComeBackWholeAndAreVagueToAReaderThatIgnoresThem(t *testing.
 			t.Fatalf("%d of %d rifts are spelled out (%v)", len(plain), len(rifts), err)
 		}
 		for _, rift := range rifts {
-			if seen := Rifts(plain).around(entry(rift.End.Epoch, rift.End.Seq+1)); seen == nil || *seen != rift && !seen.Vague {
+			if seen := Rifts(plain).Around(entry(rift.End.Epoch, rift.End.Seq+1)); seen == nil || *seen != rift && !seen.Vague {
 				t.Fatalf("%+v is read as %+v", rift, seen)
 			}
 		}

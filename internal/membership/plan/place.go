@@ -120,7 +120,7 @@ func (p *Planner) pick(beside, known []*node, rate func(*node) (cost, bool)) *no
 
 // suits reports whether n may become a home of s beside others.
 func (p *Planner) suits(s *shard, n *node, others []*node) bool {
-	if !n.welcome() || slices.Contains(others, n) || s.record.alarmed(n.Node) || p.narrowWith(n, others) {
+	if !n.welcome() || slices.Contains(others, n) || s.record.Alarmed(n.Node) || p.narrowWith(n, others) {
 		return false
 	}
 	// A member works with the chain, so any of the others from which a cut parts it are the ones to go.
@@ -247,7 +247,7 @@ func (p *Planner) heir(s *shard, others []*node, mayDrain bool) *node {
 		if n.record.Draining {
 			lastResort = mayDrain
 		}
-		if lastResort && n.usable() && !slices.Contains(others, n) && !s.record.alarmed(n.Node) && !p.narrowWith(n, others) {
+		if lastResort && n.usable() && !slices.Contains(others, n) && !s.record.Alarmed(n.Node) && !p.narrowWith(n, others) {
 			return n
 		}
 	}
@@ -260,8 +260,8 @@ func (p *Planner) abandoned(s *shard, n *node) bool {
 	if isFull(members, n.Node) {
 		return false
 	}
-	if n.gone() || n.record.Draining || s.record.alarmed(n.Node) {
+	if n.gone() || n.record.Draining || s.record.Alarmed(n.Node) {
 		return true
 	}
-	return len(members) > 0 && (p.outgrown(s, n) || n.unreachable(s.members) && !slices.Contains(s.record.holders(), n.Node))
+	return len(members) > 0 && (p.outgrown(s, n) || n.unreachable(s.members) && !slices.Contains(s.record.Holders(), n.Node))
 }

@@ -63,7 +63,7 @@ func (w *world) wantEven() {
 // placed returns a world just after the first placement. The seed shuffles the ring.
 func placed(t testing.TB, nodes, shards, seed int, locate func(i int) (rack, host int)) *world {
 	w := emptyWorld(t, shards, Options{FirstNodes: nodes})
-	w.state.version += cluster.MapVersion(seed)
+	w.rewriteSnapshot("version", w.state.Version()+cluster.MapVersion(seed))
 	w.elect()
 	for i := range nodes {
 		rack, host := locate(i)
@@ -199,7 +199,7 @@ func TestDrainAndRemove(t *testing.T) {
 	w.wantEven()
 	w.commit(w.planner.Drain(m.Node))
 	w.restKeepingCopies()
-	before := w.state.version
+	before := w.state.Version()
 	w.commit(w.planner.Remove(m.Node))
 	w.run(time.Second)
 	w.elect()

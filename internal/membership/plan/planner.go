@@ -86,15 +86,15 @@ func NewPlanner(state *State, options Options, now time.Duration) *Planner {
 	p := &Planner{
 		state:    state,
 		settings: state.Settings(),
-		behind:   state.behind,
+		behind:   state.WhyBehind(),
 		options:  options.WithDefaults(),
 		nodes:    map[cluster.NodeName]*node{},
 		forked:   map[cluster.ShardID]bool{},
 		rolls:    map[string]*roll{},
 		awaited:  map[cluster.ShardID]*shard{}, removals: map[cluster.ID]cluster.Removals{},
-		random: rand.New(rand.NewPCG(uint64(state.version), 0)),
+		random: rand.New(rand.NewPCG(uint64(state.Version()), 0)),
 	}
-	p.detector, p.clock, p.clockOffset = p.newDetector(now), state.clock, state.clock-now
+	p.detector, p.clock, p.clockOffset = p.newDetector(now), state.Clock(), state.Clock()-now
 	p.ledFrom = p.clock
 	p.sync()
 	return p
@@ -142,18 +142,18 @@ func (p *Planner) advance(now time.Duration) {
 // sync brings the views in line with the state, whether the last Change was
 // applied or lost.
 func (p *Planner) sync() {
-	if p.synced != p.state.version {
+	if p.synced != p.state.Version() {
 		for i := len(p.shards); i < p.state.ShardCount(); i++ {
 			p.shards = append(p.shards, p.shardOrAwaited(cluster.ShardID(i)))
 			delete(p.awaited, cluster.ShardID(i))
 		}
-		for _, v := range p.state.nodes.after(p.synced) {
-			p.adopt(v.Record)
+		for _, r := range p.state.NodesAfter(p.synced) {
+			p.adopt(r)
 		}
-		for _, v := range p.state.shards.after(p.synced) {
-			p.set(p.shards[v.Record.Config.Shard], v.Record)
+		for _, r := range p.state.ShardsAfter(p.synced) {
+			p.set(p.shards[r.Config.Shard], r)
 		}
-		p.synced = p.state.version
+		p.synced = p.state.Version()
 	}
 	for _, s := range p.changed {
 		p.set(s, p.state.Shard(s.id))
@@ -178,13 +178,13 @@ func (p *Planner) change() *Change {
 		return !differs
 	})
 	levels := p.dueLevels()
-	if len(nodes) == 0 && len(p.changed) == 0 && !p.clockDue && levels == p.state.levels {
+	if len(nodes) == 0 && len(p.changed) == 0 && !p.clockDue && levels == p.state.Levels() {
 		return nil
 	}
 	p.clockDue = false
 	c := &Change{Format: Format, Base: p.synced, Clock: p.clock, Nodes: nodes}
-	if levels != p.state.levels {
-		c.raise(levels)
+	if levels != p.state.Levels() {
+		c.RaiseLevels(levels)
 	}
 	for _, s := range p.changed {
 		c.Shards = append(c.Shards, s.record)

@@ -52,7 +52,7 @@ func (p *Planner) surveyRacks() {
 
 // countRacks counts, up to limit, the racks of the nodes that count.
 func countRacks(nodes []*node, limit int, counts func(*node) bool) int {
-	seen := make([]string, 0, maxReplicas)
+	seen := make([]string, 0, MaxReplicas)
 	for _, n := range nodes {
 		if len(seen) == limit {
 			break
@@ -97,7 +97,7 @@ func (p *Planner) yieldsPlace(home []*node, i int) bool {
 // members, so that they stay full, and is never opened. A member that hears of it stops the chain.
 func (p *Planner) suspend(s *shard) {
 	if s.record.Config.Open {
-		p.set(s, s.record.next(s.record.Config.Members))
+		p.set(s, nextEpoch(s.record, s.record.Config.Members))
 	}
 }
 
@@ -106,10 +106,10 @@ func (p *Planner) whole(s *shard) bool {
 	return s.record.Config.Whole(p.settings.Replicas) && !p.narrow(s.members)
 }
 
-func (d *draft) narrow() bool { return d.p.narrow(d.p.nodesOf(d.members)) }
+func (d *proposal) narrow() bool { return d.p.narrow(d.p.nodesOf(d.members)) }
 
 // spans reports whether m gives the chain its second rack, for new writes or for the full copies.
-func (d *draft) spans(m cluster.Member) bool {
+func (d *proposal) spans(m cluster.Member) bool {
 	members := slices.DeleteFunc(slices.Clone(d.members), func(o cluster.Member) bool {
 		return m.Role == cluster.Full && o.Role != cluster.Full
 	})
@@ -142,7 +142,7 @@ func (p *Planner) explainWaitForRack(s *shard, nodes []*node, e *Explanation) {
 	if !p.narrow(nodes) || p.usableNodes() < p.settings.MinCopies {
 		return
 	}
-	d := draft{p: p, s: s}
+	d := proposal{p: p, s: s}
 	widens := func(n *node) bool { return !p.narrowWith(n, nodes) && d.eligible(n, nodes) }
 	if p.racks.lackSecond || !slices.ContainsFunc(p.ring, widens) {
 		e.NeedsRack = true

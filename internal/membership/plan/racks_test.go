@@ -187,7 +187,7 @@ func TestChainsInOneRackStopForAThirdThatFailsAsItComes(t *testing.T) {
 // The state is one that an earlier release could leave: three racks, and open chains in one of them.
 func TestAnOpenChainInOneRackWaitsAndSpreads(t *testing.T) {
 	w := oneRackOfTwo(t)
-	w.commit(&Change{Format: Format, Base: w.state.version, Nodes: []*NodeRecord{
+	w.commit(&Change{Format: Format, Base: w.state.Version(), Nodes: []*NodeRecord{
 		{Node: cluster.Node{Name: "far", Run: 1000, Rack: "rack2", State: cluster.NodeDown}},
 	}}, nil)
 	w.elect()

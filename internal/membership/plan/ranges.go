@@ -48,7 +48,7 @@ func (p *Planner) doubtFormerOwners(s *shard, table cluster.RangeTable) {
 			owners := recorded(other)
 			earlier := func(r cluster.HashRange) bool { return owners.At(r.First).Since < word.Since }
 			if other != s && !other.record.Config.Spell.Moving() && slices.ContainsFunc(owners.RangesOf(other.id, word.HashRange), earlier) {
-				p.edit(other, (*ShardRecord).doubtRanges)
+				p.edit(other, doubtRanges)
 			}
 		}
 	}

@@ -21,7 +21,7 @@ func TestTheMapHasTheRangesThatAHeadLastReported(t *testing.T) {
 	say(0, 1, table, nil)
 	say(0, 0, cluster.RangeTable{{Shard: 2, Since: 5}}, nil)
 	say(0, 0, table, table)
-	w.want(slices.Equal(w.state.Shard(0).next(nil).Config.Ranges, table), "a seal forgets the ranges")
+	w.want(slices.Equal(nextEpoch(w.state.Shard(0), nil).Config.Ranges, table), "a seal forgets the ranges")
 	say(0, 0, nil, nil)
 }
 

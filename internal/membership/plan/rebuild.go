@@ -83,7 +83,7 @@ func (p *Planner) NeedsRebuild() *RebuildNeed {
 	if p.behind == "" && len(callers) == 0 {
 		return nil
 	}
-	need := &RebuildNeed{Reason: "it is older than the nodes' folders: " + p.behind, Closed: p.state.forked}
+	need := &RebuildNeed{Reason: "it is older than the nodes' folders: " + p.behind, Closed: p.state.Forked()}
 	if p.behind == "" {
 		need.Reason = fmt.Sprintf("it began with empty folders, and nodes of cluster %s are asking for it", callers[0].Binding.Cluster)
 	}
@@ -131,13 +131,13 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 	if err := cmp.Or(checkCallers(callers, settings, len(a.Stopped) > 0), a.check(need)); err != nil {
 		return nil, err
 	}
-	binding := cluster.Binding{Cluster: callers[0].Binding.Cluster, Settings: settings, Generation: p.state.binding.Generation + 1, Rebuild: id}
-	change := &Change{Format: Format, Base: p.state.version, Rebuild: &binding}
+	binding := cluster.Binding{Cluster: callers[0].Binding.Cluster, Settings: settings, Generation: p.state.Binding().Generation + 1, Rebuild: id}
+	change := &Change{Format: Format, Base: p.state.Version(), Rebuild: &binding}
 	// Every shard is recovered anew, by nodes that have stored this level.
-	change.raise(release.At(release.Lowest))
+	change.RaiseLevels(release.At(release.Lowest))
 	for _, c := range callers {
 		binding.Generation = max(binding.Generation, c.Binding.Generation.After(c.epochs()))
-		change.raise(c.Levels.Join(p.state.levels))
+		change.RaiseLevels(c.Levels.Join(p.state.Levels()))
 		change.Nodes = append(change.Nodes, &NodeRecord{Node: mapNode(c.Registration), PID: c.PID, Dir: c.Dir, Release: c.Release})
 	}
 	absent := slices.Concat(a.Stopped, a.Destroyed)
@@ -156,8 +156,8 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 		r := p.rebuiltShard(memos[id], absent, callers[int(id)%len(callers)].Node)
 		r.Config.Shard, r.Config.Epoch, r.Config.Count = id, binding.FirstEpoch(), count
 		// The service has forgotten which shards were in doubt.
-		r.doubtRanges()
-		r.recall(callers)
+		doubtRanges(r)
+		recall(r, callers)
 		change.Shards = append(change.Shards, r)
 	}
 	return change, nil
@@ -167,7 +167,7 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 func withRemovals(nodes []*NodeRecord, removed cluster.RemovedRuns) []*NodeRecord {
 	for _, name := range removed.Names() {
 		if i := slices.IndexFunc(nodes, func(r *NodeRecord) bool { return r.Name == name }); i >= 0 {
-			nodes[i].follow(removed[name])
+			nodes[i].Follow(removed[name])
 		} else if len(removed[name]) > 0 {
 			nodes = append(nodes, new(remains(name, removed[name])))
 		}
@@ -292,7 +292,7 @@ func (p *Planner) rebuiltShard(memos []memo, absent []cluster.NodeName, fallback
 		ask(fallback)
 	}
 	r := &ShardRecord{Unsure: true, Rebuilt: true}
-	r.noteChain(chain)
+	noteChain(r, chain)
 	for _, m := range asked[:min(len(asked), p.settings.Replicas)] {
 		r.Home = append(r.Home, m.Node)
 	}
@@ -300,6 +300,6 @@ func (p *Planner) rebuiltShard(memos []memo, absent []cluster.NodeName, fallback
 		ask(name)
 	}
 	r.LastOpen, r.Former = asked, asked
-	r.Config.Recovery = &cluster.Recovery{Asked: r.holders()}
+	r.Config.Recovery = &cluster.Recovery{Asked: r.Holders()}
 	return r
 }

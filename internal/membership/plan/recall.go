@@ -4,7 +4,7 @@ import "example.com/catena/internal/base/cluster"
 
 // recall adds what the callers' maps say of a shard that is being rebuilt. That may be the only sign
 // of a chain among the absent nodes. Its recovery then ends no earlier, unless the loss is accepted.
-func (r *ShardRecord) recall(callers []caller) {
+func recall(r *ShardRecord, callers []caller) {
 	var newest cluster.MapVersion
 	for _, c := range callers {
 		if int(r.Config.Shard) >= len(c.Recalled) {

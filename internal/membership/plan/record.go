@@ -35,16 +35,16 @@ type NodeRecord struct {
 	Missed cluster.MapVersion `json:"missed,omitzero"`
 }
 
-// removedRuns returns the last run of each removed node that had the name, oldest first.
-func (r *NodeRecord) removedRuns() []cluster.RunID {
+// RemovedRuns returns the last run of each removed node that had the name, oldest first.
+func (r *NodeRecord) RemovedRuns() []cluster.RunID {
 	if r.Removed {
 		return append(slices.Clip(r.Namesakes), r.Run)
 	}
 	return r.Namesakes
 }
 
-// follow notes that the node has taken its name from removed ones.
-func (r *NodeRecord) follow(removed []cluster.RunID) {
+// Follow notes that the node has taken its name from removed ones.
+func (r *NodeRecord) Follow(removed []cluster.RunID) {
 	r.Removed, r.Namesakes = false, nil
 	for _, run := range removed {
 		if run != r.Run {
@@ -97,35 +97,36 @@ type ShardRecord struct {
 	// Passed has, for each node, the last run that has shown a copy with no write in them.
 	Passed []cluster.Peer `json:"passed,omitempty"`
 	// Tracing is for the recoveries from before rifts were recorded.
-	Tracing tracing `json:"tracing,omitempty"`
+	Tracing Tracing `json:"tracing,omitempty"`
 	format1
 }
 
-// lastOpen returns the members of the last open epoch, or nil if there was none.
-func (r *ShardRecord) lastOpen() []cluster.Member {
+// LastOpenMembers returns the members of the last open epoch, or nil if there was none.
+func (r *ShardRecord) LastOpenMembers() []cluster.Member {
 	if r.Config.Open {
 		return r.Config.Members
 	}
 	return r.LastOpen
 }
 
-// forced reports whether a recovery since the last open epoch has rested on an operator's word. Later seals
+// Forced reports whether a recovery since the last open epoch has rested on an operator's word. Later seals
 // are then forced too, whoever answers, since they may go on from the copy that it assembled.
-func (r *ShardRecord) forced() bool { return r.ForcedAt > r.Config.LastOpened() }
+func (r *ShardRecord) Forced() bool { return r.ForcedAt > r.Config.LastOpened() }
 
 // beginEra has versions go on above all that the shard can have issued.
-func (r *ShardRecord) beginEra() {
+func beginEra(r *ShardRecord) {
 	r.Config.Era = r.Config.Era.Next(r.Config.Epoch)
-	r.doubtRanges()
+	doubtRanges(r)
 }
 
-func (r *ShardRecord) isHome(name cluster.NodeName) bool { return slices.Contains(r.Home, name) }
+// IsHome reports whether the node should hold the shard.
+func (r *ShardRecord) IsHome(name cluster.NodeName) bool { return slices.Contains(r.Home, name) }
 
-// barred reports whether the node's copy must stay as it is, and so out of the chain.
-func (r *ShardRecord) barred(name cluster.NodeName) bool { return r.alarmed(name) || r.late(name) }
+// Barred reports whether the node's copy must stay as it is, and so out of the chain.
+func (r *ShardRecord) Barred(name cluster.NodeName) bool { return r.Alarmed(name) || r.IsLate(name) }
 
-// holders returns, sorted, the nodes that may hold a piece of the shard.
-func (r *ShardRecord) holders() []cluster.NodeName {
+// Holders returns, sorted, the nodes that may hold a piece of the shard.
+func (r *ShardRecord) Holders() []cluster.NodeName {
 	names := slices.Clone(r.Config.Late)
 	for _, m := range slices.Concat(r.Config.Members, r.LastOpen, r.Former) {
 		names = append(names, m.Node)
@@ -143,23 +144,23 @@ func (r *ShardRecord) holders() []cluster.NodeName {
 // Concerned returns, sorted, the nodes that must hear of the record at once.
 // Any other has no part in the shard, or will report a copy and so get one.
 func (r *ShardRecord) Concerned() []cluster.NodeName {
-	names := slices.Concat(r.holders(), r.Home, r.Aside)
+	names := slices.Concat(r.Holders(), r.Home, r.Aside)
 	slices.Sort(names)
 	return slices.Compact(names)
 }
 
-// remember has every seal ask a node that may have a copy, until the chain is whole.
-func (r *ShardRecord) remember(peer cluster.Peer) {
+// rememberCopy has every seal ask a node that may have a copy, until the chain is whole.
+func rememberCopy(r *ShardRecord, peer cluster.Peer) {
 	if indexOf(r.Former, peer.Node) < 0 {
 		r.Former = append(slices.Clip(r.Former), cluster.Member{Peer: peer, Role: cluster.Joiner})
 	}
 }
 
-// next returns the record of the following epoch. With no members it is a seal.
-func (r *ShardRecord) next(members []cluster.Member) *ShardRecord {
+// nextEpoch returns the record of the following epoch. With no members it is a seal.
+func nextEpoch(r *ShardRecord, members []cluster.Member) *ShardRecord {
 	next := *r
 	next.Config = cluster.Config{
-		Shard: r.Config.Shard, Epoch: max(r.Config.Epoch+1, r.Config.Origin+1, r.Rifts.until()), Follows: r.Config.LastOpened(), Era: r.Config.Era, LostIn: r.Config.LostIn,
+		Shard: r.Config.Shard, Epoch: max(r.Config.Epoch+1, r.Config.Origin+1, r.Rifts.Until()), Follows: r.Config.LastOpened(), Era: r.Config.Era, LostIn: r.Config.LostIn,
 		Origin: r.Config.Origin, Switches: r.Config.Switches, LastFrozen: r.Config.LastFrozen, LastCeded: r.Config.LastCeded, Members: members, Late: r.Config.Late,
 		Ranges: r.Config.Ranges, Count: r.Config.Count, Doubt: r.Config.Doubt, Spell: r.Config.Spell, SpellIn: r.Config.SpellIn,
 	}
@@ -173,9 +174,9 @@ func (r *ShardRecord) next(members []cluster.Member) *ShardRecord {
 		}
 	}
 	if r.Unconfirmed && len(members) > 0 {
-		next.stepAside(&r.Config)
+		stepAside(&next, &r.Config)
 	}
-	next.LastOpen = r.lastOpen()
+	next.LastOpen = r.LastOpenMembers()
 	next.Former = slices.Clone(r.Former)
 	left := slices.Clone(r.Config.Members)
 	for _, p := range r.Config.Drop {

@@ -13,9 +13,9 @@ func (p *Planner) seal(s *shard) {
 	if s.record.Config.Recovery != nil {
 		p.keepEvidence(s)
 	}
-	next := s.record.next(nil)
-	next.forgetDiscards()
-	asked := next.holders()
+	next := nextEpoch(s.record, nil)
+	next.ForgetDiscards()
+	asked := next.Holders()
 	if n := p.blank(s); n != nil && next.AcceptLoss {
 		asked = append(asked, n.Node)
 	}
@@ -30,7 +30,7 @@ func (p *Planner) askCopies(s *shard) {
 		if name := f.of.Node; !f.of.gone() && !slices.Contains(s.record.Config.Recovery.Asked, name) {
 			p.edit(s, func(r *ShardRecord) {
 				r.Config.Recovery = &cluster.Recovery{Asked: append(slices.Clip(r.Config.Recovery.Asked), name)}
-				r.remember(f.of.Peer)
+				rememberCopy(r, f.of.Peer)
 			})
 		}
 	}
@@ -38,7 +38,7 @@ func (p *Planner) askCopies(s *shard) {
 
 // blank returns a node with no copy, on which a shard with nothing left can start empty.
 func (p *Planner) blank(s *shard) *node {
-	holders := p.lookUp(s.record.holders())
+	holders := p.lookUp(s.record.Holders())
 	return p.pick(nil, s.home, func(n *node) (cost, bool) {
 		return cost{load: n.load.members}, n.usable() && !slices.Contains(holders, n)
 	})
@@ -59,9 +59,9 @@ func (p *Planner) recover(s *shard) {
 	if len(t.expected) > 0 && p.until(s, s.askedAt(t.expected)+p.patience()) {
 		return
 	}
-	if s.record.outreaches(t.best) {
+	if outreaches(s.record, t.best) {
 		if !p.until(s, s.epochAt+p.patience()) {
-			p.edit(s, (*ShardRecord).forgetWord)
+			p.edit(s, forgetWord)
 			p.touch(s)
 		}
 		return
@@ -78,7 +78,7 @@ func (p *Planner) recover(s *shard) {
 		return
 	}
 	p.edit(s, func(r *ShardRecord) {
-		r.assign(assembly, t)
+		assign(r, assembly, t)
 		if r.AcceptLoss || t.forced {
 			r.Config.LostIn = r.Config.Era
 		}
@@ -101,73 +101,73 @@ func (s *shard) askedAt(nodes []*node) time.Duration {
 
 // assign orders an assembly, and judges every copy by its history. After a forced recovery
 // versions go on in a new era, and the nodes that have not answered are late.
-func (r *ShardRecord) assign(a *cluster.Assembly, t *tally) {
+func assign(r *ShardRecord, a *cluster.Assembly, t *tally) {
 	seal, asked := r.Config.Epoch, r.Config.Recovery.Asked
 	r.Config.Recovery = &cluster.Recovery{Asked: asked, Assembly: a}
-	r.follow(ending{table: a.Table, end: a.End}, t)
+	followEnding(r, ending{table: a.Table, end: a.End}, t)
 	if t.forced || !t.survivor {
 		// Nothing shows that the folders, the service's included, are not older copies. A run's ID is random, and no run takes the orders of two such services.
 		r.Rifts[len(r.Rifts)-1].Until += cluster.Epoch(a.Assembler.Run % epochScatter)
 	}
 	if t.forced {
-		if r.makeLate(asked...); !r.forced() {
+		if r.MakeLate(asked...); !r.Forced() {
 			r.ForcedAt = seal
-			r.beginEra()
+			beginEra(r)
 		}
 	} else if !t.survivor && r.Config.Spell.Moving() {
 		// Older copies could lack a change of owner, of which the service has no commit point yet.
-		r.beginEra()
+		beginEra(r)
 	}
 	for _, c := range t.pieces {
-		if _, rift := r.Rifts.leftOut(c.Holdings); rift != nil {
-			r.makeLate(c.from.Node)
-		} else if !r.alarmed(c.from.Node) {
-			r.pass(c.from.Peer)
+		if _, rift := r.Rifts.LeftOut(c.Holdings); rift != nil {
+			r.MakeLate(c.from.Node)
+		} else if !r.Alarmed(c.from.Node) {
+			passRun(r, c.from.Peer)
 		}
 	}
 }
 
-// follow makes e the shard's history, and ends the alarms whose writes that takes in.
-func (r *ShardRecord) follow(e ending, t *tally) {
+// followEnding makes e the shard's history, and ends the alarms whose writes that takes in.
+func followEnding(r *ShardRecord, e ending, t *tally) {
 	before := r.Rifts
-	if r.Tracing == tracingDue {
-		r.Rifts, r.Tracing = riftsIn(lineage(e.table, t.pieces)).untilLastGap(), tracingDone
+	if r.Tracing == TracingDue {
+		r.Rifts, r.Tracing = RiftsIn(lineage(e.table, t.pieces)).UntilLastGap(), TracingDone
 	}
 	if r.Rebuilt {
 		// A newer history would be on a node that is silent, or show in a report.
 		newer := func(c piece) bool { return c.Last.Epoch > e.end.Epoch }
-		if r.Rifts = riftsIn(lineage(e.table, t.pieces)); len(t.unreported) == 0 && !slices.ContainsFunc(t.pieces, newer) {
-			r.Rifts = r.Rifts.untilLastGap()
+		if r.Rifts = RiftsIn(lineage(e.table, t.pieces)); len(t.unreported) == 0 && !slices.ContainsFunc(t.pieces, newer) {
+			r.Rifts = r.Rifts.UntilLastGap()
 		}
 	}
-	if t.forced || !t.survivor || before.until() > r.Config.LastOpened() {
-		for _, opening := range r.unproven(e, t) {
-			r.Rifts = r.Rifts.after(ending{table: e.table, end: previous(e.table, opening)}, opening.Epoch)
+	if t.forced || !t.survivor || before.Until() > r.Config.LastOpened() {
+		for _, opening := range unprovenOpenings(r, e, t) {
+			r.Rifts = r.Rifts.After(e.table, Previous(e.table, opening), opening.Epoch)
 		}
 		from := e
 		// A running member proves the end of the last open epoch, so a rift that lies beyond that is not widened.
 		beyond := cluster.Position{Epoch: r.Config.LastOpened() + 1}
-		proven := t.survivor && !t.forced && before.around(beyond) == nil
+		proven := t.survivor && !t.forced && before.Around(beyond) == nil
 		if proven {
 			from.end = later(e.end, beyond)
 		}
-		r.Rifts, r.Passed = r.Rifts.after(from, r.Config.Epoch+1), nil
+		r.Rifts, r.Passed = r.Rifts.After(from.table, from.end, r.Config.Epoch+1), nil
 		// An ending in an epoch that never opened has had its rifts taken from its table, which knows nothing of that proof.
-		if rift := r.Rifts.around(beyond); proven && rift != nil && !rift.Vague {
+		if rift := r.Rifts.Around(beyond); proven && rift != nil && !rift.Vague {
 			rift.End = beyond
 		}
 	}
 	r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a Alarm) bool {
-		return a.Write.Seq <= e.end.Seq && e.table.Has(a.Write) || before.around(a.Write) != nil && r.Rifts.around(a.Write) == nil
+		return a.Write.Seq <= e.end.Seq && e.table.Has(a.Write) || before.Around(a.Write) != nil && r.Rifts.Around(a.Write) == nil
 	})
 }
 
-// unproven returns the openings at e's end that a later epoch may have overruled. An epoch that never opened
+// unprovenOpenings returns the openings at e's end that a later epoch may have overruled. An epoch that never opened
 // does not stand for the entries that it dropped: another may have taken them up, and committed them.
-func (r *ShardRecord) unproven(e ending, t *tally) (openings []cluster.Position) {
+func unprovenOpenings(r *ShardRecord, e ending, t *tally) (openings []cluster.Position) {
 	opened, absorbed := r.Config.LastOpened(), base(t.sources, e.table, e.end.Seq)
-	for at := e.end; slices.Contains(e.table, at) && at.Seq > absorbed.Seq && at.Epoch != opened && (at.Epoch < opened || r.Unsure); at = previous(e.table, at) {
-		if m, _ := t.past.find(at.Epoch); m != nil && m.Opened {
+	for at := e.end; slices.Contains(e.table, at) && at.Seq > absorbed.Seq && at.Epoch != opened && (at.Epoch < opened || r.Unsure); at = Previous(e.table, at) {
+		if m, _ := t.past.Find(at.Epoch); m != nil && m.Opened {
 			break
 		}
 		openings = slices.Insert(openings, 0, at)
@@ -183,11 +183,11 @@ func (p *Planner) assembled(s *shard) bool {
 
 func (p *Planner) watchAssembly(s *shard, a *cluster.Assembly) {
 	r, n := s.record, p.node(a.Assembler.Node)
-	if !r.AcceptLoss && r.tip(a.Table, a.End).Compare(r.proven()) < 0 {
+	if !r.AcceptLoss && r.Tip(a.Table, a.End).Compare(provenEntry(r)) < 0 {
 		p.seal(s)
 		return
 	}
-	claim, unfit := s.claim(n, a.Assembler), s.damaged(n) || r.alarmed(n.Node)
+	claim, unfit := s.claim(n, a.Assembler), s.damaged(n) || r.Alarmed(n.Node)
 	if claim.Assembled && n.inContact() && !unfit {
 		p.buildOn(s, a.Assembler)
 		return
@@ -223,7 +223,7 @@ func (c piece) sound() bool { return !c.damaged && !c.old }
 // tally sorts the answers to a seal.
 type tally struct {
 	// past tells which of the earlier epochs opened.
-	past past
+	past Past
 	// pieces are all the reports. Each is evidence, and those of usable nodes are sources.
 	pieces, sources []piece
 	// best is the most that the sources have.
@@ -246,7 +246,7 @@ type tally struct {
 }
 
 func (p *Planner) tally(s *shard) *tally {
-	t, r := &tally{past: p.state.pasts[s.id]}, s.record
+	t, r := &tally{past: p.state.Past(s.id)}, s.record
 	for _, n := range p.lookUp(r.Config.Recovery.Asked) {
 		i := indexOf(r.LastOpen, n.Node)
 		switch holdings := s.claim(n, n.Peer).Holdings; {
@@ -276,15 +276,15 @@ func (p *Planner) tally(s *shard) *tally {
 	} else if !t.survivor {
 		t.awaitOtherChains(r, p.restart.unheard)
 	}
-	t.best = r.farthest(t.sources)
+	t.best = farthest(r, t.sources)
 	destroyed := !t.survivor && slices.ContainsFunc(p.nodesOf(r.LastOpen), (*node).gone)
-	t.forced = r.forced() || r.hasWord() || r.Rebuilt || destroyed
+	t.forced = r.Forced() || r.HasWord() || r.Rebuilt || destroyed
 	return t
 }
 
 func (s *shard) pieceOf(n *node, h *cluster.Holdings) piece {
-	c := piece{from: n, Holdings: h, tip: s.record.tip(h.Table, h.Last), damaged: s.damaged(n)}
-	if c.old = s.record.Evidence.compare(c.sighting()) < 0; c.damaged {
+	c := piece{from: n, Holdings: h, tip: s.record.Tip(h.Table, h.Last), damaged: s.damaged(n)}
+	if c.old = compareSighting(&s.record.Evidence, c.sighting()) < 0; c.damaged {
 		// The damage may have been found after the holdings were reported.
 		logged := *h
 		logged.Database, c.Holdings = cluster.Position{}, &logged

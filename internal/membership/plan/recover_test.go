@@ -260,7 +260,7 @@ func TestAlarmKeepsAReplicaOutAndItsDataSafe(t *testing.T) {
 	m.wipe()
 	w.start(m)
 	w.run(2 * time.Second)
-	w.want(w.state.Shard(0).alarmed(m.Node), "a start on another volume ends the alarm")
+	w.want(w.state.Shard(0).Alarmed(m.Node), "a start on another volume ends the alarm")
 	w.commit(w.planner.Discard(m.Node, nil))
 	w.run(2 * time.Second)
 	w.want(w.planner.Explain(0).Problem == "", "explained as %+v", w.planner.Explain(0))

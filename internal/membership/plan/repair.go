@@ -57,7 +57,7 @@ func (p *Planner) triage(s *shard) triage {
 
 func (p *Planner) condition(s *shard, n *node, m cluster.Member) condition {
 	switch {
-	case n.Peer != m.Peer || n.gone() || s.record.alarmed(m.Node):
+	case n.Peer != m.Peer || n.gone() || s.record.Alarmed(m.Node):
 		return lost
 	case n.is(detect.Failed) || n.health.State.Gone() && s.missedStep():
 		return failed
@@ -137,7 +137,7 @@ func (p *Planner) repair(s *shard) {
 
 // replace deals with a chain that has a fault.
 func (p *Planner) replace(s *shard, t *triage) {
-	if !t.hasFull(s) && s.record.lastOpen() != nil {
+	if !t.hasFull(s) && s.record.LastOpenMembers() != nil {
 		p.giveUp(s, t)
 		return
 	}
@@ -211,7 +211,7 @@ func (p *Planner) hopeFor(n *node) time.Duration {
 func (p *Planner) giveUp(s *shard, t *triage) {
 	full := t.of[:len(s.record.Config.FullMembers())]
 	if slices.Contains(full, unheard) || slices.Contains(full, failed) {
-		witness := slices.ContainsFunc(p.nodesOf(s.record.lastOpen()), func(n *node) bool { return n.inContact() })
+		witness := slices.ContainsFunc(p.nodesOf(s.record.LastOpenMembers()), func(n *node) bool { return n.inContact() })
 		if !witness || p.until(s, s.faultAt+p.patience()) {
 			return
 		}
@@ -250,7 +250,7 @@ func (p *Planner) publish(s *shard, members []cluster.Member) {
 		return
 	}
 	s.endCourting()
-	p.set(s, s.record.next(members))
+	p.set(s, nextEpoch(s.record, members))
 }
 
 // open records the current epoch as open, if its tail asks.

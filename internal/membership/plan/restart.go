@@ -51,7 +51,7 @@ func (p *Planner) missingWitnesses(r *ShardRecord) (absent []*node) {
 	if !r.Unconfirmed {
 		return nil
 	}
-	members, witnesses := r.lastOpen(), 0
+	members, witnesses := r.LastOpenMembers(), 0
 	if members == nil {
 		members = r.Config.Members
 	}
@@ -107,10 +107,10 @@ func (p *Planner) confirm(s *shard) {
 			}
 		}
 	}
-	resumes := running == 0 && s.record.lastOpen() != nil && len(p.restart.unheard) == 0
+	resumes := running == 0 && s.record.LastOpenMembers() != nil && len(p.restart.unheard) == 0
 	// This does not wait for the last member, since the disputing folder forgets its layout once any of its chains has opened.
 	if c := &s.record.Config; resumes && p.restart.disputed && c.Count > 0 && c.Doubt < c.Epoch {
-		p.edit(s, (*ShardRecord).doubtRanges)
+		p.edit(s, doubtRanges)
 	}
 	if withDisks == len(members) && (resumes || running > 0 && running == len(members)) {
 		p.edit(s, func(r *ShardRecord) { r.Unconfirmed = false })
@@ -119,14 +119,14 @@ func (p *Planner) confirm(s *shard) {
 
 // stepAside moves a new chain that is Unconfirmed to epochs and versions of its own, unless a forced recovery has.
 // The members' runs are random, and no run takes the orders of two such services.
-func (r *ShardRecord) stepAside(before *cluster.Config) {
-	if r.Unconfirmed = false; r.forced() {
+func stepAside(r *ShardRecord, before *cluster.Config) {
+	if r.Unconfirmed = false; r.Forced() {
 		return
 	}
-	r.Config.Epoch += cluster.Epoch(sumMembers(r.Config.Members) % epochScatter)
-	r.beginEra()
+	r.Config.Epoch += cluster.Epoch(SumMembers(r.Config.Members) % epochScatter)
+	beginEra(r)
 	// A node that ran in the epochs in between may hear of this one from a peer, and then has no memo to halt the service with.
-	if r.Rifts.until() > before.Epoch {
+	if r.Rifts.Until() > before.Epoch {
 		r.Rifts = slices.Clone(r.Rifts)
 		r.Rifts[len(r.Rifts)-1].Until = r.Config.Epoch
 		return
@@ -136,5 +136,5 @@ func (r *ShardRecord) stepAside(before *cluster.Config) {
 	if recovery := before.Recovery; recovery != nil && recovery.Assembly != nil {
 		end = later(recovery.Assembly.End, cluster.Position{Epoch: r.Config.Follows + 1})
 	}
-	r.Rifts, r.Passed = r.Rifts.after(ending{end: end}, r.Config.Epoch), nil
+	r.Rifts, r.Passed = r.Rifts.After(nil, end, r.Config.Epoch), nil
 }

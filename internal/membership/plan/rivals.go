@@ -17,7 +17,7 @@ func (p *Planner) rivals(s *shard, t *tally) (nodes []*node) {
 	}
 	table := highest(t.pieces).Table
 	for _, c := range t.pieces {
-		write, rift := riftsIn(table).leftOut(c.Holdings)
+		write, rift := RiftsIn(table).LeftOut(c.Holdings)
 		if rift == nil {
 			continue
 		}
@@ -92,16 +92,16 @@ func (p *Planner) Rivals(id cluster.ShardID) []cluster.NodeName {
 // checkNumbers refuses a rebuild from copies that took part in two chains of one number, as an older copy of the service
 // may have ordered. A position then names two entries, and no recovery could tell the histories apart.
 func (p *Planner) checkNumbers(id cluster.ShardID, memos []memo) error {
-	ours := p.state.pasts[id]
+	ours := p.state.Past(id)
 	for _, m := range memos {
 		if !m.Held || m.Epoch == 0 || m.Taken != m.Epoch {
 			continue
 		}
-		mark, _ := ours.find(m.Epoch)
-		reused := mark != nil && mark.Sum != 0 && mark.Sum != sumMembers(m.Members)
+		issued, _ := ours.Find(m.Epoch)
+		reused := issued != nil && issued.Sum != 0 && issued.Sum != SumMembers(m.Members)
 		for _, other := range memos {
 			twin := other.Epoch == m.Epoch && !slices.Equal(other.Members, m.Members)
-			if other.Held && other.Taken >= m.Epoch && (twin || reused && ours.contradicted(other.Memo) == 0) {
+			if other.Held && other.Taken >= m.Epoch && (twin || reused && ours.Contradicted(other.Memo) == 0) {
 				return fmt.Errorf("nodes %q and %q have different histories of shard %d under epoch %d, which an older copy of the service has used again: "+
 					"stop the nodes that have the one to give up, save their folders, empty them, and name them with --destroyed", m.from, other.from, id, m.Epoch)
 			}

@@ -15,10 +15,10 @@ const (
 )
 
 // reach returns the worst of n's links to others. It takes them for sound unless the detector is wary.
-func (d *draft) reach(n *node, others []*node) detect.Reach {
+func (d *proposal) reach(n *node, others []*node) detect.Reach {
 	wary := func(o *node) bool { return d.p.detector.Wary(o.health) }
 	// An earlier leader may have known of a cut that keeps a home node away.
-	absence, away := d.s.record.absence(n.Node)
+	absence, away := d.s.record.AbsenceOf(n.Node)
 	if (!away || absence.Since > d.p.ledFrom) && !wary(n) && !slices.ContainsFunc(others, wary) && !n.unreachable(others) {
 		return detect.Reached
 	}
@@ -40,7 +40,7 @@ func (d *draft) reach(n *node, others []*node) detect.Reach {
 }
 
 // spare picks a stand-in that is known to reach the members, and has some more checked if there is none.
-func (d *draft) spare() *node {
+func (d *proposal) spare() *node {
 	s, others := d.s, d.lineUp()
 	if d.p.racks.lackSecond && d.p.narrow(others) && slices.ContainsFunc(others, (*node).usable) {
 		return nil
@@ -89,7 +89,7 @@ func (s *shard) addScout(n *node) {
 
 // orLighter takes a scout that has passed. If that stands in for many already, it tries a node of its rack or a member's, which
 // will probably pass too. Otherwise the first to pass would get every chain that waits. It returns nil for a moment, while that is checked.
-func (d *draft) orLighter(scout *node, others []*node) *node {
+func (d *proposal) orLighter(scout *node, others []*node) *node {
 	p, s := d.p, d.s
 	if 3*p.places(scout) <= 4*scout.load.homes || slices.Contains(s.courting, scout) || p.now >= s.faultAt+p.options.Patience/3 {
 		return scout

@@ -78,8 +78,8 @@ func (p *Planner) worth(s *shard, k side) (worth int) {
 	return worth
 }
 
-// side returns the members that a draft keeps.
-func (d *draft) side() (k side) {
+// side returns the members that a proposal keeps.
+func (d *proposal) side() (k side) {
 	for i, m := range d.s.record.Config.Members {
 		if slices.Contains(d.members, m) {
 			k |= 1 << i
@@ -88,9 +88,9 @@ func (d *draft) side() (k side) {
 	return k
 }
 
-// confinesTooSoon reports whether the draft leaves all racks but one at the first sign of a cut. If that is a loss between racks, a
+// confinesTooSoon reports whether the proposal leaves all racks but one at the first sign of a cut. If that is a loss between racks, a
 // chain on the side far from the leader can hardly be changed again. Only the heartbeats tell which side that is, and they need a moment.
-func (d *draft) confinesTooSoon() bool {
+func (d *proposal) confinesTooSoon() bool {
 	p, s := d.p, d.s
 	if distinct(p.nodesOf(d.members), rackOf) > 1 || distinct(s.fullNodes(), rackOf) == 1 {
 		return false
@@ -102,9 +102,9 @@ func (d *draft) confinesTooSoon() bool {
 	return p.until(s, s.splitAt+p.options.Patience)
 }
 
-// draftSide returns the chain to build on one side, or nil if that is not known to hold together or has no full member.
-func (p *Planner) draftSide(s *shard, t *triage, k side) (_ *draft, checking bool) {
-	only, among := triage{of: slices.Clone(t.of)}, draft{p: p, s: s}
+// proposeSide returns the chain to build on one side, or nil if that is not known to hold together or has no full member.
+func (p *Planner) proposeSide(s *shard, t *triage, k side) (_ *proposal, checking bool) {
+	only, among := triage{of: slices.Clone(t.of)}, proposal{p: p, s: s}
 	var kept []*node
 	for i, n := range s.members {
 		switch {
@@ -128,8 +128,8 @@ func (p *Planner) draftSide(s *shard, t *triage, k side) (_ *draft, checking boo
 }
 
 // choose returns the next chain of s, which may be the present one or too short to publish, or nil while s waits for checks.
-func (p *Planner) choose(s *shard, t *triage) *draft {
-	best := &draft{p: p, s: s, thwarted: true}
+func (p *Planner) choose(s *shard, t *triage) *proposal {
+	best := &proposal{p: p, s: s, thwarted: true}
 	if len(t.cuts) == 0 {
 		if best = p.compose(s, t); !best.short() || !best.checking && !best.thwarted {
 			s.checkingSince = 0
@@ -142,7 +142,7 @@ func (p *Planner) choose(s *shard, t *triage) *draft {
 		hope = p.worth(s, best.side())
 	}
 	for _, k := range p.sides(s, t) {
-		d, pending := p.draftSide(s, t, k)
+		d, pending := p.proposeSide(s, t, k)
 		switch {
 		case d != nil && !d.short() && hope > p.worth(s, k) && p.awaitsChecks(s, true):
 			return nil
@@ -173,7 +173,7 @@ func (p *Planner) choose(s *shard, t *triage) *draft {
 
 // crossing returns a chain that copies s to a node whose side can be filled up, if one reaches
 // a member of the short chain. A copy that is under way is waited for, since its node may be such a one.
-func (p *Planner) crossing(s *shard, short *draft) *draft {
+func (p *Planner) crossing(s *shard, short *proposal) *proposal {
 	if !sameMembers(short.members, s.record.Config.FullMembers()) {
 		return nil
 	}
@@ -182,7 +182,7 @@ func (p *Planner) crossing(s *shard, short *draft) *draft {
 			continue
 		}
 		for i, m := range short.members {
-			d, source := &draft{p: p, s: s, members: []cluster.Member{m}}, s.members[i:i+1]
+			d, source := &proposal{p: p, s: s, members: []cluster.Member{m}}, s.members[i:i+1]
 			if !d.eligible(n, source) || d.reach(n, source) != detect.Reached || p.chainOn(s, n).short() {
 				continue
 			}
@@ -197,8 +197,8 @@ func (p *Planner) crossing(s *shard, short *draft) *draft {
 }
 
 // chainOn returns the chain that s would have if n had its only full copy.
-func (p *Planner) chainOn(s *shard, n *node) *draft {
-	d := &draft{p: p, s: s, anew: true, founding: s.record.Config.Recovery == nil && s.record.lastOpen() == nil}
+func (p *Planner) chainOn(s *shard, n *node) *proposal {
+	d := &proposal{p: p, s: s, anew: true, founding: s.record.Config.Recovery == nil && s.record.LastOpenMembers() == nil}
 	d.add(n.Peer, cluster.Full)
 	d.fill()
 	d.finish()
@@ -206,7 +206,7 @@ func (p *Planner) chainOn(s *shard, n *node) *draft {
 }
 
 // length is that of a chain that may take writes, and otherwise zero.
-func (d *draft) length() int {
+func (d *proposal) length() int {
 	if len(d.members) < d.p.settings.MinCopies || d.narrow() {
 		return 0
 	}
@@ -215,12 +215,12 @@ func (d *draft) length() int {
 
 // elsewhere returns a longer chain than this one on a copy that is not among full, if one is known to hold together.
 // That takes a seal, which may show that the other copies are not enough. So each node is passed over only once.
-func (p *Planner) elsewhere(s *shard, than *draft, full []*node) (best *draft, checking bool) {
+func (p *Planner) elsewhere(s *shard, than *proposal, full []*node) (best *proposal, checking bool) {
 	if !slices.ContainsFunc(full, func(n *node) bool { return s.turn(n) == 0 && n.inContact() }) {
 		return nil, false
 	}
-	for _, n := range p.lookUp(s.record.holders()) {
-		if slices.Contains(full, n) || s.turn(n) > 0 || !n.usable() || s.record.barred(n.Node) || s.damaged(n) {
+	for _, n := range p.lookUp(s.record.Holders()) {
+		if slices.Contains(full, n) || s.turn(n) > 0 || !n.usable() || s.record.Barred(n.Node) || s.damaged(n) {
 			continue
 		}
 		d := p.chainOn(s, n)
@@ -236,7 +236,7 @@ func (p *Planner) elsewhere(s *shard, than *draft, full []*node) (best *draft, c
 
 // pastStall returns a chain on the other copies if the only full members have stalled or stuck for good, and a
 // former one is up with its disk. If the others lack something, the recovery waits for the same disk as the chain did.
-func (p *Planner) pastStall(s *shard, t *triage) *draft {
+func (p *Planner) pastStall(s *shard, t *triage) *proposal {
 	works := func(c condition) bool { return c <= unheard || c == leaving || c == severed }
 	wasFull := func(m cluster.Member) bool {
 		n := p.node(m.Node)
@@ -246,12 +246,12 @@ func (p *Planner) pastStall(s *shard, t *triage) *draft {
 		p.until(s, s.faultAt+hiccupPatience*p.patience()) {
 		return nil
 	}
-	d, _ := p.elsewhere(s, &draft{p: p, s: s}, s.fullNodes())
+	d, _ := p.elsewhere(s, &proposal{p: p, s: s}, s.fullNodes())
 	return d
 }
 
 // leave gives up the full members of s for the chain that elsewhere has found.
-func (p *Planner) leave(s *shard, full []*node, d *draft) {
+func (p *Planner) leave(s *shard, full []*node, d *proposal) {
 	if d.founding {
 		p.publish(s, d.members)
 		return
@@ -266,7 +266,7 @@ func (p *Planner) leave(s *shard, full []*node, d *draft) {
 	}
 	// Any other copy on their side may have entries that never committed, which the assembler would try to fetch.
 	chain := p.nodesOf(d.members)
-	for _, n := range p.lookUp(s.record.holders()) {
+	for _, n := range p.lookUp(s.record.Holders()) {
 		if s.turn(n) == 0 && !slices.Contains(full, n) && !d.has(n.Node) && (n.cutFrom(chain) || n.unreachable(chain)) {
 			s.passOver(n)
 		}
@@ -276,7 +276,7 @@ func (p *Planner) leave(s *shard, full []*node, d *draft) {
 
 // buildOn starts a chain on the copy that a recovery has assembled, unless its node is cut off.
 func (p *Planner) buildOn(s *shard, assembler cluster.Peer) {
-	d := &draft{p: p, s: s}
+	d := &proposal{p: p, s: s}
 	d.add(assembler, cluster.Full)
 	d.fill()
 	d.finish()

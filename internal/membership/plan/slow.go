@@ -12,7 +12,7 @@ import (
 // dropSlow lets a stand-in take the place of a slow member, or of the later end of a slow link.
 // The chain works meanwhile, so this is no
 // fault: it waits for a sound node, and never leaves fewer than two full copies, or one rack of them.
-func (d *draft) dropSlow() {
+func (d *proposal) dropSlow() {
 	p := d.p
 	for _, m := range slices.Backward(slices.Clone(d.members)) {
 		if n := p.node(m.Node); !n.is(detect.Slow) && !d.farFromChain(n) {
@@ -20,7 +20,7 @@ func (d *draft) dropSlow() {
 		}
 		// Another node may become free at any time, which would not have the shard decided again.
 		p.retry(d.s, p.options.Patience/4)
-		rest := draft{p: p, s: d.s, members: slices.DeleteFunc(slices.Clone(d.members), func(o cluster.Member) bool { return o == m })}
+		rest := proposal{p: p, s: d.s, members: slices.DeleteFunc(slices.Clone(d.members), func(o cluster.Member) bool { return o == m })}
 		if countFull(rest.members) < 2 || m.Role == cluster.Full && d.spans(m) {
 			continue
 		}
@@ -38,13 +38,13 @@ func (d *draft) dropSlow() {
 }
 
 // farFromChain reports whether n has a slow link to a member.
-func (d *draft) farFromChain(n *node) bool {
+func (d *proposal) farFromChain(n *node) bool {
 	to, _ := n.health.SlowTo()
 	return to != "" && d.has(to)
 }
 
 // avoids reports whether the chain has its length without n, and is better off so.
-func (d *draft) avoids(n *node) bool { return d.farFromChain(n) && !d.short() }
+func (d *proposal) avoids(n *node) bool { return d.farFromChain(n) && !d.short() }
 
 func (n *node) hasSlowLink() bool {
 	to, _ := n.health.SlowTo()

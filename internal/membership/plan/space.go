@@ -222,7 +222,7 @@ func (p *Planner) keepsMoving(s *shard, n *node) bool {
 
 // relieve replaces a member that is out of room at once, if that lets the chain take all writes again.
 // Otherwise the chain keeps all its copies, and the shard leaves the node by a planned move.
-func (d *draft) relieve() {
+func (d *proposal) relieve() {
 	i := slices.IndexFunc(d.p.nodesOf(d.members), (*node).outOfRoom)
 	if i < 0 {
 		return
@@ -236,9 +236,9 @@ func (d *draft) relieve() {
 }
 
 // relievedOf returns the members that would take all writes without the one at i, or nil.
-func (d *draft) relievedOf(i int) []cluster.Member {
+func (d *proposal) relievedOf(i int) []cluster.Member {
 	p := d.p
-	rest := draft{p: p, s: d.s, members: slices.Delete(slices.Clone(d.members), i, i+1)}
+	rest := proposal{p: p, s: d.s, members: slices.Delete(slices.Clone(d.members), i, i+1)}
 	if rest.urgent() || slices.ContainsFunc(p.nodesOf(rest.members), (*node).lowOnRoom) {
 		return nil
 	}
@@ -258,21 +258,21 @@ func (p *Planner) Irreplaceable(name cluster.NodeName) bool {
 	n := p.nodes[name]
 	return n != nil && n.lowOnRoom() && !slices.ContainsFunc(n.shards, func(id cluster.ShardID) bool {
 		s := p.shards[id]
-		d, i := draft{p: p, s: s, members: s.record.Config.Members}, slices.Index(s.members, n)
+		d, i := proposal{p: p, s: s, members: s.record.Config.Members}, slices.Index(s.members, n)
 		// A chain that has just let the node go may not have told it yet.
 		return i < 0 && (s.changed || !s.record.Config.Open) || i >= 0 && d.relievedOf(i) != nil
 	})
 }
 
 // shuns reports whether n would only stop the writes of a chain that has all its members without it.
-func (d *draft) shuns(n *node) bool {
+func (d *proposal) shuns(n *node) bool {
 	return n.outOfRoom() && !d.urgent() && len(d.members) >= d.p.settings.Replicas &&
 		!slices.ContainsFunc(d.p.nodesOf(d.members), (*node).outOfRoom)
 }
 
 // blockedBy reports whether n, as a joiner that cannot become full, would stop writes that the chain takes without it.
 // Its own pieces of the shard may be what fills its disk, and no delete could reach those.
-func (d *draft) blockedBy(n *node) bool {
+func (d *proposal) blockedBy(n *node) bool {
 	// Other joiners do not count, or two without room would take turns.
 	alone := func(is func(*node) bool) bool {
 		return is(n) && !slices.ContainsFunc(d.members, func(m cluster.Member) bool { return m.Role == cluster.Full && is(d.p.node(m.Node)) })
@@ -288,7 +288,7 @@ func (s *shard) stranded(n *node) bool {
 func (n *node) exhausted() bool { return n.disk.State == cluster.DiskExhausted }
 
 // dropStranded lets the joiners go that block the chain.
-func (d *draft) dropStranded() {
+func (d *proposal) dropStranded() {
 	rest := *d
 	rest.members = slices.DeleteFunc(slices.Clone(d.members), func(m cluster.Member) bool { return m.Role != cluster.Full && d.s.stranded(d.p.node(m.Node)) })
 	if slices.ContainsFunc(d.p.nodesOf(d.members), rest.blockedBy) {

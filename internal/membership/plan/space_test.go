@@ -40,11 +40,11 @@ func (d disks) run(w *world, length time.Duration, each func()) {
 	var version cluster.MapVersion
 	for end := w.now + length; w.now < end; w.step() {
 		if d.report(w); end-w.now > length/4 {
-			version = w.state.version
+			version = w.state.Version()
 		}
 		each()
 	}
-	if w.state.version != version {
+	if w.state.Version() != version {
 		w.t.Fatal("the planner is still making changes")
 	}
 }

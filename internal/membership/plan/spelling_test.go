@@ -28,12 +28,12 @@ func TestRecordedSpellingsOfARackBecomeOneEvenForAbsentNodes(t *testing.T) {
 	w.awaitWhole(5 * time.Second)
 	w.kill(w.machines...)
 	for i, rack := range []string{"rack1", "Rack1", "rack1 # top row"} {
-		w.state.nodes.get(w.machines[i].Node).Rack = rack
+		w.state.Node(w.machines[i].Node).Rack = rack
 	}
 	w.elect()
 	w.run(5 * time.Second)
 	for _, n := range w.planner.Nodes() {
-		if recorded := w.state.nodes.get(n.Name).Rack; recorded != "rack1" || w.planner.nodes[n.Name].Rack != "rack1" {
+		if recorded := w.state.Node(n.Name).Rack; recorded != "rack1" || w.planner.nodes[n.Name].Rack != "rack1" {
 			t.Errorf("%s is recorded in %q, and planned in %q", n.Name, recorded, w.planner.nodes[n.Name].Rack)
 		}
 	}

@@ -18,7 +18,7 @@ const (
 
 // cheapestSpare picks a stand-in that is no scout yet, from another rack if the chain needs one, and rather
 // not from those of avoid. A doubtful node is taken only to avoid a short chain.
-func (d *draft) cheapestSpare(others, avoid []*node) *node {
+func (d *proposal) cheapestSpare(others, avoid []*node) *node {
 	p, s := d.p, d.s
 	// The choice was made before these were asked for a heartbeat, and stands if they have given one.
 	for _, n := range s.courting {
@@ -50,7 +50,7 @@ func (d *draft) cheapestSpare(others, avoid []*node) *node {
 }
 
 // leastCost has the parts of a stand-in's cost that are quick to work out.
-func (d *draft) leastCost(n *node, others []*node) cost {
+func (d *proposal) leastCost(n *node, others []*node) cost {
 	c := cost{conflict: conflict(n, others), load: 2 * d.p.places(n)}
 	if !d.p.answered(d.s, n) {
 		c.unheard = 1
@@ -69,7 +69,7 @@ func (d *draft) leastCost(n *node, others []*node) cost {
 func (p *Planner) places(n *node) int { return n.load.members + n.courted + p.scale.surplus(n) }
 
 // worthOfLinks is at most a third of n's usual load. Only the link to the last member carries writes, so it counts most.
-func (d *draft) worthOfLinks(n *node, others []*node) int {
+func (d *proposal) worthOfLinks(n *node, others []*node) int {
 	if len(others) == 0 {
 		return 0
 	}
@@ -81,7 +81,7 @@ func (d *draft) worthOfLinks(n *node, others []*node) int {
 }
 
 // lineUp returns the members' nodes in the order that they will probably have.
-func (d *draft) lineUp() []*node {
+func (d *proposal) lineUp() []*node {
 	nodes := d.p.nodesOf(d.members)
 	if len(nodes) > 1 && countFull(d.members) == len(nodes) {
 		head := nodes[d.actingHead(d.members)]
@@ -97,7 +97,7 @@ func (n *node) onSideOf(others []*node) bool {
 }
 
 // standInCost completes c, and reports whether n can stand in at all.
-func (d *draft) standInCost(n *node, others []*node, c cost) (cost, bool) {
+func (d *proposal) standInCost(n *node, others []*node, c cost) (cost, bool) {
 	p, s := d.p, d.s
 	if !d.eligible(n, others) || p.narrowWith(n, others) || !d.founding && !d.anew && s.record.Config.Index(n.Peer) >= 0 {
 		return c, false

@@ -67,12 +67,12 @@ func (p *Planner) enrol(n *node) {
 }
 
 // betterThan returns the members with a better standing than that.
-func (d *draft) betterThan(limit standing) []cluster.Member {
+func (d *proposal) betterThan(limit standing) []cluster.Member {
 	return slices.DeleteFunc(slices.Clone(d.members), func(m cluster.Member) bool { return d.p.node(m.Node).standing() >= limit })
 }
 
 // surplus reports whether the chain has its length without m. Slow members count only against each other.
-func (d *draft) surplus(m cluster.Member) bool {
+func (d *proposal) surplus(m cluster.Member) bool {
 	rivals, replicas := d.betterThan(sluggish), d.p.settings.Replicas
 	if !slices.Contains(rivals, m) {
 		rivals = d.members
@@ -85,7 +85,7 @@ func (d *draft) surplus(m cluster.Member) bool {
 
 // needsWorse reports whether the chain must take a home node that it would otherwise keep out. One that
 // lacks only some log is enough for a second full copy, so a slow one waits while another has its turn.
-func (d *draft) needsWorse(n *node) bool {
+func (d *proposal) needsWorse(n *node) bool {
 	p, s := d.p, d.s
 	returns := func(m cluster.Member) bool {
 		o := p.node(m.Node)
@@ -98,7 +98,7 @@ func (d *draft) needsWorse(n *node) bool {
 // succeeds reports whether the stand-in m is to have a full copy, so that an unfit member can leave the chain or its ends.
 // A copy that is under way goes on. A new one burdens its source, so it begins only for a member that holds commits up for as long
 // as a failover would, only once that has lasted as long as the copy will, and never in an overload.
-func (d *draft) succeeds(m cluster.Member) bool {
+func (d *proposal) succeeds(m cluster.Member) bool {
 	p, s, n := d.p, d.s, d.p.node(m.Node)
 	good, wanted := d.betterThan(overworked), min(2, p.settings.Replicas)
 	if d.urgent() || countFull(good) >= wanted || !slices.Contains(good, m) {

@@ -47,20 +47,20 @@ type State struct {
 	forked []cluster.ShardID
 	nodes  history[cluster.NodeName, *NodeRecord]
 	shards history[cluster.ShardID, *ShardRecord]
-	pasts  map[cluster.ShardID]past
+	pasts  map[cluster.ShardID]Past
 	turns  turns
 }
 
-// maxReplicas keeps a chain, joiners included, within the bits of shard.faulty.
-const maxReplicas = 15
+// MaxReplicas keeps a chain, joiners included, within the 64 bits in which the planner notes its faulty members.
+const MaxReplicas = 15
 
 // CheckSettings says why a cluster cannot be bootstrapped with s.
 func CheckSettings(s cluster.Settings) error {
 	switch {
 	case s.Shards < 1:
 		return fmt.Errorf("a cluster needs at least 1 shard, not %d", s.Shards)
-	case s.Replicas < 1 || s.Replicas > maxReplicas:
-		return fmt.Errorf("a chain has from 1 to %d replicas, not %d", maxReplicas, s.Replicas)
+	case s.Replicas < 1 || s.Replicas > MaxReplicas:
+		return fmt.Errorf("a chain has from 1 to %d replicas, not %d", MaxReplicas, s.Replicas)
 	case s.MinCopies < 1 || s.MinCopies > s.Replicas:
 		return fmt.Errorf("min-copies must be from 1 to the %d replicas, not %d", s.Replicas, s.MinCopies)
 	}
@@ -105,6 +105,31 @@ func (s *State) Version() cluster.MapVersion { return s.version }
 
 // Shard returns a shard's record, or nil if there is no such shard.
 func (s *State) Shard(id cluster.ShardID) *ShardRecord { return s.shards.get(id) }
+
+// Node returns a node's record, or nil if there has never been one.
+func (s *State) Node(name cluster.NodeName) *NodeRecord { return s.nodes.get(name) }
+
+// NodesAfter returns the nodes' records that have changed after that version, in the order of their changes.
+func (s *State) NodesAfter(since cluster.MapVersion) []*NodeRecord {
+	return s.nodes.recordsAfter(since)
+}
+
+// ShardsAfter is NodesAfter for the shards.
+func (s *State) ShardsAfter(since cluster.MapVersion) []*ShardRecord {
+	return s.shards.recordsAfter(since)
+}
+
+// Past returns a shard's latest epochs and seals. The next Apply may change them.
+func (s *State) Past(id cluster.ShardID) Past { return s.pasts[id] }
+
+// Clock returns the service's own clock, as the last change has recorded it.
+func (s *State) Clock() time.Duration { return s.clock }
+
+// WhyBehind says how a node has shown that the state is out of date, or is empty.
+func (s *State) WhyBehind() string { return s.behind }
+
+// Forked lists in order the shards that a halted service has closed.
+func (s *State) Forked() []cluster.ShardID { return s.forked }
 
 // Apply makes the change, or returns an error and changes nothing.
 func (s *State) Apply(c *Change) error {
@@ -156,7 +181,7 @@ func (s *State) putNode(r *NodeRecord, v cluster.MapVersion) {
 		r = new(*r)
 		r.Run = s.binding.Generation.EarlierRuns()
 	}
-	if r.turnsFrom(s.nodes.get(r.Name)) {
+	if r.TurnsFrom(s.nodes.get(r.Name)) {
 		noteTurn(&s.turns.nodes, r.Name, v)
 	}
 	s.nodes.put(r.Name, r, v)
@@ -169,7 +194,7 @@ func (s *State) putShard(r *ShardRecord, v cluster.MapVersion) {
 	}
 	s.shards.put(id, r, v)
 	if s.pasts == nil {
-		s.pasts = map[cluster.ShardID]past{}
+		s.pasts = map[cluster.ShardID]Past{}
 	}
 	if p := s.pasts[id].with(&r.Config, max(s.Settings().Shards, r.Config.Count)); len(p) > 0 {
 		s.pasts[id] = p
@@ -186,7 +211,7 @@ func (s *State) Delta(since cluster.MapVersion) *cluster.Delta {
 		} else {
 			d.Nodes = append(d.Nodes, n.Record.Node)
 		}
-		d.RemovedRuns = d.RemovedRuns.With(n.Record.Name, n.Record.removedRuns())
+		d.RemovedRuns = d.RemovedRuns.With(n.Record.Name, n.Record.RemovedRuns())
 	}
 	for _, r := range s.shards.after(since) {
 		d.Shards = append(d.Shards, &r.Record.Config)
@@ -232,7 +257,7 @@ type snapshot struct {
 	Forked  []cluster.ShardID         `json:"forked,omitempty"`
 	Nodes   []versioned[*NodeRecord]  `json:"nodes"`
 	Shards  []versioned[*ShardRecord] `json:"shards"`
-	Pasts   map[cluster.ShardID]past  `json:"pasts,omitempty"`
+	Pasts   map[cluster.ShardID]Past  `json:"pasts,omitempty"`
 }
 
 // MarshalJSON encodes a snapshot. Equal states give equal bytes.
@@ -240,7 +265,7 @@ func (s *State) MarshalJSON() ([]byte, error) { return s.Snapshot()() }
 
 // Snapshot returns a function that encodes the state as it is now. Another goroutine may call that.
 func (s *State) Snapshot() func() ([]byte, error) {
-	pasts := make(map[cluster.ShardID]past, len(s.pasts))
+	pasts := make(map[cluster.ShardID]Past, len(s.pasts))
 	for id, p := range s.pasts {
 		pasts[id] = slices.Clone(p)
 	}
@@ -330,4 +355,11 @@ func (h *history[K, R]) after(since cluster.MapVersion) []versioned[R] {
 	var replaced R
 	first := sort.Search(len(h.log), func(i int) bool { return h.log[i].Version > since })
 	return slices.DeleteFunc(slices.Clone(h.log[first:]), func(e versioned[R]) bool { return e.Record == replaced })
+}
+
+func (h *history[K, R]) recordsAfter(since cluster.MapVersion) (records []R) {
+	for _, e := range h.after(since) {
+		records = append(records, e.Record)
+	}
+	return records
 }

@@ -50,15 +50,15 @@ func TestAnyOldMapCatchesUpByOneDelta(t *testing.T) {
 	old := []*cluster.Map{nil}
 	for range 500 {
 		node := &NodeRecord{Node: cluster.Node{Name: cluster.NodeName('a' + random.Int32N(6)), Run: 1 + cluster.RunID(random.Uint32())}, Removed: random.IntN(4) == 0}
-		shard := &ShardRecord{Config: cluster.Config{Shard: cluster.ShardID(random.IntN(8)), Epoch: cluster.Epoch(s.version)}}
-		if err := s.Apply(&Change{Format: Format, Base: s.version, Nodes: []*NodeRecord{node}, Shards: []*ShardRecord{shard}}); err != nil {
+		shard := &ShardRecord{Config: cluster.Config{Shard: cluster.ShardID(random.IntN(8)), Epoch: cluster.Epoch(s.Version())}}
+		if err := s.Apply(&Change{Format: Format, Base: s.Version(), Nodes: []*NodeRecord{node}, Shards: []*ShardRecord{shard}}); err != nil {
 			t.Fatal(err)
 		}
-		if d := s.Delta(s.version - 1); len(d.Nodes)+len(d.Removed) != 1 || len(d.Shards) != 1 {
+		if d := s.Delta(s.Version() - 1); len(d.Nodes)+len(d.Removed) != 1 || len(d.Shards) != 1 {
 			t.Fatalf("the delta of one change is %+v", d)
 		}
 		old = append(old, plain)
-		plain = plain.With(&cluster.Delta{Cluster: "test", Version: s.version, Settings: testSettings, Nodes: []cluster.Node{node.Node}, Shards: []*cluster.Config{&shard.Config}})
+		plain = plain.With(&cluster.Delta{Cluster: "test", Version: s.Version(), Settings: testSettings, Nodes: []cluster.Node{node.Node}, Shards: []*cluster.Config{&shard.Config}})
 		if node.Removed {
 			delete(plain.Nodes, node.Name)
 			plain.RemovedRuns[node.Name] = []cluster.RunID{node.Run}

@@ -19,7 +19,7 @@ type Stoppage struct {
 func (p *Planner) Stoppages(least time.Duration, most int) (found []Stoppage) {
 	for _, s := range p.shards {
 		config, since := &s.record.Config, max(s.epochAt, s.faultAt)
-		if config.Open && s.faulty == 0 || p.now-since < least || since <= s.toldAt || config.Recovery != nil || s.record.lastOpen() == nil {
+		if config.Open && s.faulty == 0 || p.now-since < least || since <= s.toldAt || config.Recovery != nil || s.record.LastOpenMembers() == nil {
 			continue
 		}
 		stoppage := Stoppage{Shard: s.id, For: p.now - since, Problem: p.Explain(s.id).Problem}

@@ -42,7 +42,7 @@ func (p *Planner) stuck(s *shard, n *node) bool {
 		taken = taken || s.took(i)
 	}
 	limit := s.stretch(p.patience()) + p.detector.Leeway()
-	if s.record.lastOpen() == nil {
+	if s.record.LastOpenMembers() == nil {
 		limit *= foundingPatience
 	}
 	if !taken || p.until(s, s.epochAt+limit) {

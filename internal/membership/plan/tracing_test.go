@@ -17,7 +17,7 @@ func (w *world) upgradeFrom(release string, format int) []*machine {
 	shard.Rifts, shard.Passed, shard.Config.Late = nil, nil, nil
 	change := &Change{Format: format, Base: w.state.Version(), Shards: []*ShardRecord{&shard}}
 	for _, m := range w.machines {
-		record := *w.state.nodes.get(m.Node)
+		record := *w.state.Node(m.Node)
 		record.Release, m.Release = release, "new"
 		if change.Nodes = append(change.Nodes, &record); m.copies[0] != nil {
 			var memo cluster.Memo
@@ -71,7 +71,7 @@ func TestALeftOutCopyIsKeptAlthoughItsNodeHasSinceHadAnotherFolder(t *testing.T)
 	w.awaitWrites(time.Minute)
 	running := w.upgradeFrom("", 2)
 	for _, m := range dark {
-		record := *w.state.nodes.get(m.Node)
+		record := *w.state.Node(m.Node)
 		record.Release = "0.5.0"
 		w.commit(&Change{Format: Format, Base: w.state.Version(), Nodes: []*NodeRecord{&record}}, nil)
 	}

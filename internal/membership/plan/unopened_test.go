@@ -10,9 +10,9 @@ func TestAnEndingInAnUnopenedEpochDoubtsEarlierWritesOnlyWithoutARunningMember(t
 	table := cluster.EpochTable{{Epoch: 1, Seq: 1}, {Epoch: 2, Seq: 81}, {Epoch: 900, Seq: 155}}
 	for _, survivor := range []bool{true, false} {
 		r := ShardRecord{Config: cluster.Config{Epoch: 903, Follows: 2}, Rifts: Rifts{{End: cluster.Position{Epoch: 3}, Until: 902}}}
-		r.follow(ending{table: table, end: table[2]}, &tally{survivor: survivor})
+		followEnding(&r, ending{table: table, end: table[2]}, &tally{survivor: survivor})
 		inFlight, ofAnotherService := cluster.Position{Epoch: 2, Seq: 156}, cluster.Position{Epoch: 3, Seq: 156}
-		if (r.Rifts.around(inFlight) == nil) != survivor || r.Rifts.around(ofAnotherService) == nil {
+		if (r.Rifts.Around(inFlight) == nil) != survivor || r.Rifts.Around(ofAnotherService) == nil {
 			t.Errorf("with a running member (%v) the rifts are %v", survivor, r.Rifts)
 		}
 	}

@@ -37,10 +37,10 @@ func (s *versionedShard) newest() versionedCopy { return s.copies[len(s.copies)-
 func (s *versionedShard) recover(from versionedCopy, forced bool) {
 	s.Helper()
 	assembler := cluster.Peer{Node: "a", Run: cluster.RunID(s.random.Uint64())}
-	r := s.record.next(nil)
+	r := nextEpoch(s.record, nil)
 	r.Config.Recovery = &cluster.Recovery{}
-	r.assign(&cluster.Assembly{Assembler: assembler, End: entry(r.Config.Follows, 1)}, &tally{forced: forced})
-	s.record = r.next([]cluster.Member{{Peer: assembler, Role: cluster.Full}})
+	assign(r, &cluster.Assembly{Assembler: assembler, End: entry(r.Config.Follows, 1)}, &tally{forced: forced})
+	s.record = nextEpoch(r, []cluster.Member{{Peer: assembler, Role: cluster.Full}})
 	s.record.Config.Open, s.record.Rebuilt, s.record.Unsure = true, false, false
 	head := s.record.Config.Issuer()
 	version := head.Resume(from.issuer, from.last, s.random.Uint64()) + 1

@@ -20,7 +20,7 @@ type memo struct {
 
 // noteMemos hands a node's memos to the shards that are Unsure.
 func (p *Planner) noteMemos(n *node, memos []cluster.Memo) {
-	if p.state.binding.Generation == 0 {
+	if p.state.Binding().Generation == 0 {
 		return
 	}
 	for _, m := range memos {
@@ -44,7 +44,7 @@ func newestChain(memos []memo) (newest cluster.Memo) {
 }
 
 // noteChain keeps what a memo adds to the evidence. Its node may have no copy, and so not be waited for.
-func (r *ShardRecord) noteChain(m cluster.Memo) {
+func noteChain(r *ShardRecord, m cluster.Memo) {
 	if m.Epoch > r.Evidence.Epoch {
 		r.Evidence.Epoch, r.Evidence.Members = m.Epoch, m.Members
 	}
@@ -55,7 +55,7 @@ func (r *ShardRecord) noteChain(m cluster.Memo) {
 func (p *Planner) ranOn(s *shard, epoch cluster.Epoch, members []cluster.Member) bool {
 	for _, member := range members {
 		stayed := p.node(member.Node).Peer == member.Peer && slices.ContainsFunc(s.memos, func(m memo) bool {
-			return m.from == member.Node && m.Epoch == epoch && (m.Sealed == 0 || m.Sealed.Generation() == p.state.binding.Generation)
+			return m.from == member.Node && m.Epoch == epoch && (m.Sealed == 0 || m.Sealed.Generation() == p.state.Binding().Generation)
 		})
 		if !stayed {
 			return false
@@ -79,14 +79,14 @@ func (p *Planner) vouch(s *shard) {
 		return
 	}
 	if m := newestChain(s.memos); m.Epoch > s.record.Evidence.Epoch || m.Opened > s.record.Config.Follows {
-		p.edit(s, func(r *ShardRecord) { r.noteChain(m) })
+		p.edit(s, func(r *ShardRecord) { noteChain(r, m) })
 	}
 	chain := s.record.Evidence
 	due := func(n *node) bool {
 		return !n.gone() && (n.session == 0 || indexOf(chain.Members, n.Node) < 0 && s.claim(n, n.Peer).Holdings == nil)
 	}
 	switch {
-	case chain.Epoch == 0 || s.record.Config.Follows != chain.Epoch || chain.Epoch.Generation() == p.state.binding.Generation:
+	case chain.Epoch == 0 || s.record.Config.Follows != chain.Epoch || chain.Epoch.Generation() == p.state.Binding().Generation:
 	case !p.ranOn(s, chain.Epoch, chain.Members):
 	case slices.ContainsFunc(p.nodesOf(s.record.LastOpen), due):
 	case !p.soleHistory(s, chain.Epoch):
@@ -103,7 +103,7 @@ func (p *Planner) vouch(s *shard) {
 // is believed only if a member of the newest chain has its disk.
 func (p *Planner) weighUnsure(s *shard, t *tally) {
 	chain := s.record.Evidence
-	most := s.record.farthest(t.pieces).tip
+	most := farthest(s.record, t.pieces).tip
 	// A scar from before the newest chain hides nothing of that, so such a copy is a witness too.
 	witnesses := slices.DeleteFunc(slices.Clone(t.pieces), func(c piece) bool {
 		i := indexOf(chain.Members, c.from.Node)
@@ -142,7 +142,7 @@ func (s *shard) scarred(c piece, most cluster.Position) bool {
 	}
 	write := c.tip
 	for slices.Index(c.Table, write) > 0 {
-		write = previous(c.Table, write)
+		write = Previous(c.Table, write)
 	}
 	return c.tip.Compare(most) > 0 && write.Epoch <= max(most.Epoch, s.record.Evidence.Epoch) && !slices.ContainsFunc(s.memos, hasDisk)
 }

@@ -23,7 +23,7 @@ func (p *Planner) Missed() (names []cluster.NodeName) {
 // explainKept names the nodes whose copies must stay as they are, and each word of an operator that stands.
 func (p *Planner) explainKept(s *shard, e *Explanation) {
 	for _, n := range p.lookUp(s.record.Config.Late) {
-		if !n.gone() && !s.record.alarmed(n.Node) && s.claim(n, n.Peer).Holdings == nil {
+		if !n.gone() && !s.record.Alarmed(n.Node) && s.claim(n, n.Peer).Holdings == nil {
 			e.note("it was recovered without %s, whose copy is checked when it returns", n.Node)
 		}
 	}
@@ -49,7 +49,7 @@ func (p *Planner) explainKept(s *shard, e *Explanation) {
 	switch r := s.record; {
 	case r.AcceptLoss:
 		e.note("an operator has accepted the loss, as long as the entries up to %v can be had", r.Reach)
-	case r.hasWord():
+	case r.HasWord():
 		e.note("an operator has let it go on without %s, as long as the entries up to %v can be had", joinNames(r.Without), r.Reach)
 	}
 }
@@ -84,7 +84,7 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 			absent = append(absent, c.from)
 		}
 	}
-	if r := s.record; !r.hasWord() && !t.best.has(r.Reach) {
+	if r := s.record; !r.HasWord() && !t.best.has(r.Reach) {
 		e.Lapsed = true
 		e.note("an operator's word has lapsed, since the entries up to %v that it was given for cannot be had, or are not of the history that it would go on from", r.Reach)
 	}

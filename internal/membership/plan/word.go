@@ -15,28 +15,29 @@ import (
 // ErrReportsDue refuses a word that would be bound to less than is about to be within reach.
 var ErrReportsDue = errors.New("give the command again once they have reported, or show as down")
 
-func (r *ShardRecord) hasWord() bool { return r.AcceptLoss || len(r.Without) > 0 }
+// HasWord reports whether an operator's permission to recover stands.
+func (r *ShardRecord) HasWord() bool { return r.AcceptLoss || len(r.Without) > 0 }
 
 // has reports whether an entry is part of e's history, as far as its table shows.
 func (e ending) has(entry cluster.Position) bool {
-	return entry.Seq == 0 || e.tip.Compare(entry) >= 0 && riftsIn(e.table).around(entry) == nil
+	return entry.Seq == 0 || e.tip.Compare(entry) >= 0 && RiftsIn(e.table).Around(entry) == nil
 }
 
 // outreaches reports whether a word stands that was given for an entry which e lacks.
-func (r *ShardRecord) outreaches(e ending) bool { return r.hasWord() && !e.has(r.Reach) }
+func outreaches(r *ShardRecord, e ending) bool { return r.HasWord() && !e.has(r.Reach) }
 
-func (r *ShardRecord) forgetWord() { r.AcceptLoss, r.Without = false, nil }
+func forgetWord(r *ShardRecord) { r.AcceptLoss, r.Without = false, nil }
 
 // giveWord comes before a word is recorded. One that is added to another is bound as that is.
-func (r *ShardRecord) giveWord(reach cluster.Position) {
-	if !r.hasWord() {
+func giveWord(r *ShardRecord, reach cluster.Position) {
+	if !r.HasWord() {
 		r.Reach = reach
 	}
 }
 
 // bindWord holds a word to all that has been within reach since it was given.
 func (p *Planner) bindWord(s *shard, t *tally) {
-	if s.record.hasWord() && t.best.has(s.record.Reach) && t.best.tip.Compare(s.record.Reach) > 0 {
+	if s.record.HasWord() && t.best.has(s.record.Reach) && t.best.tip.Compare(s.record.Reach) > 0 {
 		p.edit(s, func(r *ShardRecord) { r.Reach = t.best.tip })
 	}
 }
@@ -58,14 +59,14 @@ func (p *Planner) RecoverWithout(names []string) (*Change, error) {
 	for _, n := range absent {
 		for _, s := range p.shards {
 			// The call is safe to repeat, also once the shard has gone on.
-			needed = needed || slices.Contains(s.record.Without, n.Node) || s.record.late(n.Node) && s.record.Config.Recovery == nil
+			needed = needed || slices.Contains(s.record.Without, n.Node) || s.record.IsLate(n.Node) && s.record.Config.Recovery == nil
 			if recovery := s.record.Config.Recovery; recovery == nil || recovery.Assembly != nil {
 				continue
 			}
 			if t := p.tally(s); slices.Contains(t.dispensable(s), n) {
 				needed = true
 				p.edit(s, func(r *ShardRecord) {
-					r.giveWord(t.best.tip)
+					giveWord(r, t.best.tip)
 					r.Without = append(slices.Clip(r.Without), n.Node)
 				})
 			}
@@ -120,7 +121,7 @@ func (p *Planner) AcceptLoss(id cluster.ShardID) (*Change, error) {
 		return nil, fmt.Errorf("there is no shard %d: the cluster has shards 0 to %d", id, len(p.shards)-1)
 	}
 	s := p.shards[id]
-	if s.record.lastOpen() == nil {
+	if s.record.LastOpenMembers() == nil {
 		return nil, fmt.Errorf("shard %d has never taken a write, so it has nothing to lose", id)
 	}
 	for i, m := range s.record.Config.FullMembers() {

@@ -233,10 +233,10 @@ func (w *world) awaitWhole(limit time.Duration) time.Duration {
 // rest waits until the planner has had nothing to change for a while.
 func (w *world) rest(limit time.Duration) {
 	w.t.Helper()
-	version, since := w.state.version, w.now
+	version, since := w.state.Version(), w.now
 	w.await(limit, "the changes end", func() bool {
-		if w.state.version != version {
-			version, since = w.state.version, w.now
+		if w.state.Version() != version {
+			version, since = w.state.Version(), w.now
 		}
 		return w.now-since > w.copyTime+time.Second
 	})
@@ -261,7 +261,7 @@ func (w *world) step() {
 			}
 		}
 		if m.registered && !m.storesNoLevels {
-			m.Levels = m.Levels.Join(w.state.levels)
+			m.Levels = m.Levels.Join(w.state.Levels())
 		}
 		if m.registered && (m.probed || (int(w.now/tick)+i)%5 == 0) {
 			w.beat(m)
@@ -509,7 +509,7 @@ func (w *world) check(old, next *ShardRecord) error {
 		return fmt.Errorf("an epoch changed")
 	case to.Epoch == from.Epoch || to.Recovery != nil:
 		return nil
-	case to.Epoch != max(last+1, next.Rifts.until()) || to.Open,
+	case to.Epoch != max(last+1, next.Rifts.Until()) || to.Open,
 		to.Epoch > last+1 && from.Recovery == nil && !old.Unconfirmed, to.Epoch > last+2*epochScatter:
 		return fmt.Errorf("a step was skipped")
 	case len(to.FullMembers()) == 0 || len(to.FullMembers()) != countFull(to.Members) || len(to.Members) < w.state.Settings().MinCopies:
@@ -560,4 +560,13 @@ func (w *world) want(ok bool, format string, args ...any) {
 	if !ok {
 		w.t.Fatalf(format, args...)
 	}
+}
+
+// rewriteSnapshot gives one field of the state a value that no change could. The planner must then be made anew.
+func (w *world) rewriteSnapshot(field string, value any) {
+	var fields map[string]json.RawMessage
+	w.want(json.Unmarshal(encode(w.t, w.state), &fields) == nil, "the snapshot is no JSON object")
+	fields[field] = encode(w.t, value)
+	err := json.Unmarshal(encode(w.t, fields), w.state)
+	w.want(err == nil, "the rewritten snapshot is refused: %v", err)
 }
