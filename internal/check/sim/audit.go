@@ -35,7 +35,7 @@ func eachRow(c *store.Capture, visit func(*store.Row)) error {
 
 // compare returns an error unless some partitions of a capture have just the keys, IDs and locks of a state, and a whole economy.
 // Only a standby may have others. It discards the capture.
-func (b *book) compare(c *store.Capture, names [][]byte, want *state, ofStandby bool) error {
+func (b *book) compare(c *store.Capture, names [][]byte, want *modelState, ofStandby bool) error {
 	partitions, closed, recorded := map[string]plain.Partition{}, map[string]bool{}, make([]bool, len(b.requests))
 	for _, name := range names {
 		partitions[string(name)] = plain.Partition{}

@@ -6,7 +6,7 @@ import (
 )
 
 // nextFreeze makes some of an operator's freezes final, as a promotion does.
-func (s *state) nextFreeze() store.SwitchKind {
+func (s *modelState) nextFreeze() store.SwitchKind {
 	if s.level >= release.Level3 && s.switches%3 != 1 {
 		return store.Cede
 	}
@@ -22,7 +22,7 @@ func (w *world) takeBack(s *shard) {
 	w.sendSwitch(s, s.heads[len(s.heads)-1], kind)
 }
 
-func (d *database) followSwitch(in *state, step *store.Switch) {
+func (d *database) followSwitch(in *modelState, step *store.Switch) {
 	if step.After != in.switches {
 		return
 	}

@@ -21,10 +21,10 @@ type door struct {
 	changed wire.Version
 }
 
-func (s *state) isClosed(partition []byte) bool { return s.doors[string(partition)].closed }
+func (s *modelState) isClosed(partition []byte) bool { return s.doors[string(partition)].closed }
 
 // isClosedTo reports whether a reply says that a partition is closed. It must if the call's own is.
-func (d *database) isClosedTo(in *state, call *wire.Request, got *wire.Outcome) bool {
+func (d *database) isClosedTo(in *modelState, call *wire.Request, got *wire.Outcome) bool {
 	closed, says := in.ceded || in.isClosed(call.Partition), got.Reason == wire.ReasonNotRestored
 	if closed && got.Status != wire.Retryable || says && !closed && (!call.Spans || d.restoreGap == 0 && d.counts[Cessions] == 0) {
 		d.failf("%v gives a call in %s the outcome %+v, and the partition is closed (%v)", d.peer, call.Partition, got, closed)
@@ -33,7 +33,7 @@ func (d *database) isClosedTo(in *state, call *wire.Request, got *wire.Outcome) 
 }
 
 // checkLocks sees that a command is told just the locks of a state.
-func (p *process) checkLocks(s *shard, in *state, told *store.Locks) {
+func (p *process) checkLocks(s *shard, in *modelState, told *store.Locks) {
 	for _, name := range p.ownedIn(s, in) {
 		lock, closed := told.Of(name)
 		if want := in.doors[string(name)]; closed != want.closed || lock != want.lock {

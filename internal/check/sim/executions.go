@@ -14,7 +14,7 @@ import (
 // state of the model to the next, so the histories of deposed heads and lost disks form a tree.
 type execution struct {
 	payload       []byte
-	before, after *state
+	before, after *modelState
 	writes        []*write
 	steps         []step
 }
@@ -30,7 +30,7 @@ type write struct {
 }
 
 // stateAt returns the state after an entry that has committed in any history.
-func (s *shard) stateAt(at cluster.Position) *state {
+func (s *shard) stateAt(at cluster.Position) *modelState {
 	if at.Seq == 0 {
 		return &s.blank
 	}

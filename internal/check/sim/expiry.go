@@ -55,7 +55,7 @@ func (d *database) followExpiry(x *execution, now *store.Now, e *store.Expiry, v
 }
 
 // hasDueKeyFor reports whether a member may send a read on to the head, to have a key expired.
-func (s *state) hasDueKeyFor(read *wire.Request, now wire.Deadline) bool {
+func (s *modelState) hasDueKeyFor(read *wire.Request, now wire.Deadline) bool {
 	ops, _, _ := read.Parse(nil)
 	for key, value := range s.partitions[string(read.Partition)] {
 		reads := func(op wire.Op) bool {

@@ -189,7 +189,7 @@ func (d *database) take(c *consumer, place changes.Place, page *changes.Page) {
 	}
 }
 
-func (s *state) hasApplied(r *changes.Record) bool {
+func (s *modelState) hasApplied(r *changes.Record) bool {
 	v := s.lastUse(requestIDOf(r.ID))
 	for v != nil && v.outcome.Version != r.Version && v.outcome.Status != wire.TooOld {
 		v = v.earlier
@@ -198,7 +198,7 @@ func (s *state) hasApplied(r *changes.Record) bool {
 }
 
 // firstWith returns the first state that has come to a version, in the history that leads to a position.
-func (s *shard) firstWith(version wire.Version, at cluster.Position) *state {
+func (s *shard) firstWith(version wire.Version, at cluster.Position) *modelState {
 	for s.everCommitted[at].before.version >= version {
 		at = s.everCommitted[at].follows
 	}

@@ -13,9 +13,9 @@ import (
 	"example.com/catena/internal/storage/txn/plain"
 )
 
-// state is what a shard must have after an entry. It decides nothing: the real store runs first, and is held to it.
+// modelState is what a shard must have after an entry. It decides nothing: the real store runs first, and is held to it.
 // It is copied by assignment, so a method replaces the maps and slices that it changes.
-type state struct {
+type modelState struct {
 	partitions map[string]plain.Partition
 	doors      map[string]door
 	verdicts   []*[verdictsInPage]*verdict
@@ -54,21 +54,21 @@ type verdict struct {
 }
 
 // verdict returns that of an ID which is remembered.
-func (s *state) verdict(id requestID) *verdict {
+func (s *modelState) verdict(id requestID) *verdict {
 	if v := s.lastUse(id); v != nil && v.gone == nil {
 		return v
 	}
 	return nil
 }
 
-func (s *state) lastUse(id requestID) *verdict {
+func (s *modelState) lastUse(id requestID) *verdict {
 	if page := int(id / verdictsInPage); page < len(s.verdicts) && s.verdicts[page] != nil {
 		return s.verdicts[page][id%verdictsInPage]
 	}
 	return nil
 }
 
-func (s *state) setVerdict(id requestID, v *verdict) {
+func (s *modelState) setVerdict(id requestID, v *verdict) {
 	i, page := int(id/verdictsInPage), new([verdictsInPage]*verdict)
 	for s.verdicts = slices.Clone(s.verdicts); len(s.verdicts) <= i; {
 		s.verdicts = append(s.verdicts, nil)
@@ -79,7 +79,7 @@ func (s *state) setVerdict(id requestID, v *verdict) {
 	s.verdicts[i], page[id%verdictsInPage] = page, v
 }
 
-func (s *state) setPartition(name []byte, p plain.Partition) {
+func (s *modelState) setPartition(name []byte, p plain.Partition) {
 	s.partitions = with(s.partitions, string(name), p)
 }
 
@@ -102,7 +102,7 @@ type freedom struct {
 }
 
 // write runs a commit, an update, a resolve or a peek.
-func (s *state) write(id requestID, call *wire.Request, now *store.Now, free freedom) wire.Outcome {
+func (s *modelState) write(id requestID, call *wire.Request, now *store.Now, free freedom) wire.Outcome {
 	var age int64
 	if len(call.Name) == 0 {
 		age = now.Wall.UnixMilli() - call.Expiring.Millis()
@@ -152,7 +152,7 @@ func countedAt(call *wire.Request, now *store.Now) *wire.Request {
 	return plain.CountedFrom(call, wire.Deadline(now.Wall.Add(now.Lag).UnixMilli()))
 }
 
-func (s *state) commit(call *wire.Request, issuer cluster.Issuer, version wire.Version) wire.Outcome {
+func (s *modelState) commit(call *wire.Request, issuer cluster.Issuer, version wire.Version) wire.Outcome {
 	p, outcome := s.partitions[string(call.Partition)].Commit(call, version)
 	if outcome.Status == wire.Applied {
 		s.setPartition(call.Partition, p)
@@ -177,7 +177,7 @@ func (v *verdict) replayFor(call *wire.Request) wire.Outcome {
 }
 
 // answers reports whether a read may get this reply from the state. now is the shard's time, which goes on during a long read.
-func (s *state) answers(read *wire.Request, reply []byte, now wire.Deadline) bool {
+func (s *modelState) answers(read *wire.Request, reply []byte, now wire.Deadline) bool {
 	if outcomeOf(reply).Reason == wire.ReasonHeld {
 		return s.hasDueKeyFor(read, now)
 	}

@@ -26,7 +26,7 @@ type moves struct {
 	// partitions has all shards'.
 	partitions [][]byte
 	// released has the state before each release that any head has executed.
-	released map[[2]uint64]*state
+	released map[[2]uint64]*modelState
 }
 
 func (w *world) startMoves() {
@@ -104,7 +104,7 @@ func moveCommand(s *shard, order server.MoveOrder) func(*process) {
 }
 
 // owns reports whether a shard has a hash in one of its states.
-func (w *world) owns(s *shard, in *state, h cluster.Hash) bool {
+func (w *world) owns(s *shard, in *modelState, h cluster.Hash) bool {
 	return cluster.Owners{Founders: w.cluster.Shards, Moved: in.ranges}.Locate(h) == s.id
 }
 
@@ -117,7 +117,7 @@ func (w *world) ownerOf(h cluster.Hash) *shard {
 }
 
 // ownedIn returns the partitions that a shard has in one of its states.
-func (w *world) ownedIn(s *shard, in *state) [][]byte {
+func (w *world) ownedIn(s *shard, in *modelState) [][]byte {
 	if w.moveGap == 0 {
 		return s.partitions
 	}
@@ -129,7 +129,7 @@ func (w *world) hasLostHistory() bool {
 }
 
 // forgetLostIDs lets the requests run again whose partition has come back to s without them.
-func (w *world) forgetLostIDs(s *shard, in *state) {
+func (w *world) forgetLostIDs(s *shard, in *modelState) {
 	for i, r := range s.requests {
 		if s.seqOf[i] != 0 && in.lastUse(requestID(i+1)) == nil && w.hasLostHistory() && w.owns(s, in, cluster.HashOfBytes(r.Partition)) {
 			s.seqOf[i] = 0
@@ -138,7 +138,7 @@ func (w *world) forgetLostIDs(s *shard, in *state) {
 }
 
 // turnsAway reports whether a reply is a shard's word that it does not answer for the partition. It must be that if the state lacks it.
-func (d *database) turnsAway(in *state, call *wire.Request, got *wire.Outcome) bool {
+func (d *database) turnsAway(in *modelState, call *wire.Request, got *wire.Outcome) bool {
 	if d.moveGap == 0 || in.ceded && got.Reason == wire.ReasonNotRestored {
 		return false
 	}
@@ -192,7 +192,7 @@ func (d *database) ExecuteMove(now store.Now) store.Proposal {
 	return p
 }
 
-func (d *database) followMove(s *state, m *move.Message) {
+func (d *database) followMove(s *modelState, m *move.Message) {
 	name := [2]uint64{m.Nonce, uint64(m.Number)}
 	switch m.Verb {
 	case move.Offer:
@@ -209,7 +209,7 @@ func (d *database) followMove(s *state, m *move.Message) {
 			d.failf("%v releases %v of shard %d in a freeze, or twice", d.peer, m.HashRange, d.shard.id)
 		}
 		d.released[name] = new(*s)
-		d.replaceRange(s, m.HashRange, m.To, new(state))
+		d.replaceRange(s, m.HashRange, m.To, new(modelState))
 	case move.Acquire, move.Reclaim:
 		d.replaceRange(s, m.HashRange, d.shard.id, d.released[name])
 		s.version = max(s.version, d.released[name].version)
@@ -222,12 +222,12 @@ func (d *database) followMove(s *state, m *move.Message) {
 	case move.Yield:
 		if len((cluster.Owners{Founders: d.cluster.Shards, Moved: s.ranges}).RangesOf(d.shard.id, m.HashRange)) > 0 {
 			d.mustHaveLost(m)
-			d.replaceRange(s, m.HashRange, m.To, new(state))
+			d.replaceRange(s, m.HashRange, m.To, new(modelState))
 		}
 	case move.Claim:
 		if !d.owns(d.shard, s, m.First) {
 			d.mustHaveLost(m)
-			d.replaceRange(s, m.HashRange, d.shard.id, new(state))
+			d.replaceRange(s, m.HashRange, d.shard.id, new(modelState))
 		}
 	case move.Surveyed:
 		s.surveyed = m.Doubt
@@ -242,7 +242,7 @@ func (d *database) mustHaveLost(m *move.Message) {
 }
 
 // replaceRange gives s the partitions and IDs that another state has in a range.
-func (w *world) replaceRange(s *state, r cluster.HashRange, owner cluster.ShardID, from *state) {
+func (w *world) replaceRange(s *modelState, r cluster.HashRange, owner cluster.ShardID, from *modelState) {
 	s.ranges = s.ranges.With(cluster.Ownership{HashRange: r, Shard: owner})
 	for _, p := range w.partitions {
 		if r.Has(cluster.HashOfBytes(p)) {
@@ -310,7 +310,7 @@ func (w *world) openLostRanges() {
 }
 
 // checkErased follows a flush of all that the database has applied.
-func (d *database) checkErased(in *state) {
+func (d *database) checkErased(in *modelState) {
 	if status := d.MoveStatus(); d.moveGap == 0 || status.Sending != nil || status.Receiving != nil || status.Erasing {
 		return
 	}

@@ -84,7 +84,7 @@ func (d *database) mayTurnAway(last *verdict, r *wire.Request, now *store.Now, o
 }
 
 // noteUpgrade follows a head that is about to write its shard's first entry of level 3.
-func (d *database) noteUpgrade(before *state, level release.Level) {
+func (d *database) noteUpgrade(before *modelState, level release.Level) {
 	if before.level < release.Level3 && level >= release.Level3 && before.time != 0 {
 		d.latestFence = max(d.latestFence, int64(before.time+ids.MostAhead))
 	}
@@ -131,7 +131,7 @@ func (d *database) checkName(x *execution, a *attempt, now *store.Now, got *wire
 }
 
 // noteTold follows a replay.
-func (s *state) noteTold(id requestID, c caller) {
+func (s *modelState) noteTold(id requestID, c caller) {
 	if v := s.verdict(id); c != callerOf(v.call) && !slices.Contains(v.told, c) {
 		next := *v
 		next.told = append(slices.Clip(v.told), c)

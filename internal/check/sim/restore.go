@@ -23,7 +23,7 @@ type restore struct {
 	*world
 	partition []byte
 	// then is a state that has the partition as it is wanted.
-	then *state
+	then *modelState
 	lock store.Lock
 	// The command is killed at killedAt. It withdraws at impatientAt, if it has not yet.
 	killedAt, impatientAt time.Duration
@@ -76,7 +76,7 @@ func (w *world) closedPartitions() [][]byte {
 }
 
 // attempt asks the partition's shard to commit a step, or with nil only for its locks. again follows a failure or a silence.
-func (r *restore) attempt(s *shard, step *store.LockStep, again func(), answered func(*store.Locks, *state)) {
+func (r *restore) attempt(s *shard, step *store.LockStep, again func(), answered func(*store.Locks, *modelState)) {
 	r.asked++
 	switch {
 	case !r.faulty || r.now > r.killedAt || len(s.heads) == 0:
@@ -122,20 +122,20 @@ func (r *restore) attempt(s *shard, step *store.LockStep, again func(), answered
 // decide sends the step that choose makes of the locks, if any, until one has committed.
 func (r *restore) decide(choose func(*store.Locks) *store.LockStep, next func()) {
 	s, again := r.shardOf(r.partition), func() { r.decide(choose, next) }
-	r.attempt(s, nil, again, func(locks *store.Locks, _ *state) {
+	r.attempt(s, nil, again, func(locks *store.Locks, _ *modelState) {
 		if step := choose(locks); step != nil {
-			r.attempt(s, step, again, func(*store.Locks, *state) { next() })
+			r.attempt(s, step, again, func(*store.Locks, *modelState) { next() })
 		}
 	})
 }
 
 // sendAll sends steps under the lock, each until it has committed. next gets the state after the last.
-func (r *restore) sendAll(steps []*store.LockStep, next func(*state)) {
+func (r *restore) sendAll(steps []*store.LockStep, next func(*modelState)) {
 	r.lock.Steps++
 	steps[0].Lock = r.lock
 	var send func()
 	send = func() {
-		r.attempt(r.shardOf(r.partition), steps[0], send, func(_ *store.Locks, in *state) {
+		r.attempt(r.shardOf(r.partition), steps[0], send, func(_ *store.Locks, in *modelState) {
 			if len(steps) > 1 {
 				r.sendAll(steps[1:], next)
 			} else {
@@ -155,7 +155,7 @@ func (r *restore) take() {
 }
 
 // fill replaces the partition, which is closed in the state now.
-func (r *restore) fill(now *state) {
+func (r *restore) fill(now *modelState) {
 	r.lock.Content = store.Torn
 	steps := []*store.LockStep{{Act: store.WriteLocked, Effects: store.DeleteAll(r.partition)}, r.planIDs(now)}
 	wanted := r.then.partitions[string(r.partition)]
@@ -167,11 +167,11 @@ func (r *restore) fill(now *state) {
 		steps = append(steps, step)
 	}
 	open := &store.LockStep{Act: store.OpenRestored, Receipt: changes.Receipt{Unlisted: true}.Encode()}
-	r.sendAll(append(steps, open), func(*state) {})
+	r.sendAll(append(steps, open), func(*modelState) {})
 }
 
 // planIDs returns the step that undoes the commits since the time, and brings back those that another restore has undone.
-func (r *restore) planIDs(now *state) *store.LockStep {
+func (r *restore) planIDs(now *modelState) *store.LockStep {
 	step, sent := &store.LockStep{Act: store.WriteLocked}, lockStep{restore: r}
 	for i, request := range r.shardOf(r.partition).requests {
 		id := requestID(i + 1)

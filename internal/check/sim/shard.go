@@ -26,7 +26,7 @@ type shard struct {
 	everCommitted map[cluster.Position]*committed
 	// executed has every entry that a head has made, and blank is the state before all.
 	executed  map[cluster.Position]*execution
-	blank     state
+	blank     modelState
 	checksums map[cluster.Position]wire.Digest
 	// latestClock is the highest that a head's has shown, in milliseconds.
 	latestClock int64
@@ -93,7 +93,7 @@ func (s *shard) position(seq cluster.Seq) cluster.Position {
 	return s.history[seq-1].Position
 }
 
-func (s *shard) newest() *state { return s.stateAt(s.position(s.committed())) }
+func (s *shard) newest() *modelState { return s.stateAt(s.position(s.committed())) }
 
 // involves reports whether n has, or is meant to have, a copy of the shard.
 func (s *shard) involves(n *node) bool {

@@ -137,14 +137,14 @@ type world struct {
 	message      chain.Message
 	frame, reply []byte
 	making       execution
-	draft        state
+	draft        modelState
 	idleThreads  []*thread
 	feedReader   feed.Reader
 }
 
 func newWorld(s settings, random *rand.Rand, trace io.Writer) *world {
 	w := &world{settings: s, random: random, trace: trace, byName: map[cluster.NodeName]*node{}, cuts: map[link]period{}}
-	w.serial, w.released = newSerial(), map[[2]uint64]*state{}
+	w.serial, w.released = newSerial(), map[[2]uint64]*modelState{}
 	w.latestBegan, w.lockSteps = map[*wire.Request]int64{}, map[*store.LockStep]lockStep{}
 	w.logf("%+v", s)
 	for id := range s.cluster.Shards {

@@ -35,7 +35,7 @@ type replayStep struct {
 	store.Record
 	// After the step these partitions are as in the state.
 	partitions [][]byte
-	as         *state
+	as         *modelState
 }
 
 const standbyBackup = "backup"
@@ -116,7 +116,7 @@ func (b *standby) open() {
 	b.db, b.taken = db, b.taken[:db.Applied().Seq+1]
 }
 
-func (b *standby) archive(records []byte, partitions [][]byte, as *state) {
+func (b *standby) archive(records []byte, partitions [][]byte, as *modelState) {
 	at := store.Replayed{ReplayPoint: b.point}
 	b.point.Count++
 	b.steps = append(b.steps, replayStep{&store.Replay{Backup: standbyBackup, At: at, Next: b.point, Rows: b.rows, Records: bytes.Clone(records)}, partitions, as})

@@ -119,7 +119,7 @@ func (s *spell) hasLasted(now, d time.Duration) bool {
 	return !s.over && (!s.timed || now-s.since >= d)
 }
 
-// onlyClock reports whether c leaves the map, and so its version, as they are.
-func (c *Change) onlyClock() bool {
+// OnlyClock reports whether c leaves the map, and so its version, as they are.
+func (c *Change) OnlyClock() bool {
 	return c.Clock > 0 && len(c.Nodes)+len(c.Shards) == 0 && c.Behind == "" && c.Rebuild == nil && c.Levels.Pinned == 0
 }

@@ -156,7 +156,7 @@ func (s *State) Apply(c *Change) error {
 			return fmt.Errorf("shard %d cannot go to epoch %d", r.Config.Shard, r.Config.Epoch)
 		}
 	}
-	if s.clock = max(s.clock, c.Clock); c.onlyClock() {
+	if s.clock = max(s.clock, c.Clock); c.OnlyClock() {
 		return nil
 	}
 	s.version, s.behind, s.forked = s.version+1, c.Behind, c.Forked

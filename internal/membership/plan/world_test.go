@@ -484,7 +484,7 @@ func (w *world) commit(c *Change, err error) {
 	if err := w.state.Apply(c); err != nil {
 		w.t.Fatal(err)
 	}
-	if !c.onlyClock() {
+	if !c.OnlyClock() {
 		w.changes = append(w.changes, c)
 	}
 }
