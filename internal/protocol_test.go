@@ -13,7 +13,7 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/group"
-	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 	"example.com/catena/internal/replication/chain"
 )
 
@@ -23,7 +23,7 @@ var update = flag.Bool("update", false, "record the fields of the servers' messa
 // It sees fields, and not what they mean or how they are encoded. Run it with -update at each release.
 func TestMessagesKeepTheFieldsOfTheLastRelease(t *testing.T) {
 	fields := map[string]bool{}
-	for _, message := range []any{chain.Message{}, feed.Up{}, feed.Down{}, group.Answer{}, plan.Change{}} {
+	for _, message := range []any{chain.Message{}, feed.Up{}, feed.Down{}, group.Answer{}, state.Change{}} {
 		listFields(reflect.TypeOf(message), fields)
 	}
 	now := strings.Join(slices.Sorted(maps.Keys(fields)), "\n") + "\n"

@@ -10,16 +10,16 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/membership/feed"
-	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 func TestANodeThatKnowsTheChangeInFlightHaltsNothingAndOneThatKnowsMoreDoes(t *testing.T) {
-	for ahead, want := range map[cluster.MapVersion]error{1: nil, 2: plan.ErrBehind} {
+	for ahead, want := range map[cluster.MapVersion]error{1: nil, 2: state.ErrBehind} {
 		synctest.Test(t, func(t *testing.T) {
 			o := &Options{Shards: 1, Replicas: 1, MinCopies: 1}
 			s := newService(o, slog.New(slog.DiscardHandler))
 			s.now = func() time.Duration { return 0 }
-			s.state = plan.NewState("c", o.settings())
+			s.state = state.NewState("c", o.settings())
 			s.leadLocked(1)
 			s.inFlight = true
 
@@ -34,7 +34,7 @@ func TestANodeThatKnowsTheChangeInFlightHaltsNothingAndOneThatKnowsMoreDoes(t *t
 			}
 			take()
 			take()
-			check(t, s.state.Apply(&plan.Change{Format: plan.Format, Base: s.state.Version()}))
+			check(t, s.state.Apply(&state.Change{Format: state.Format, Base: s.state.Version()}))
 			s.endChange(nil)
 			take()
 			if err := s.planner.Halted(); !errors.Is(err, want) {

@@ -10,7 +10,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/feed"
-	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 // A repair needs only a few bytes for each node that it concerns, and those go
@@ -139,7 +139,7 @@ func (s *service) concernLocked(name cluster.NodeName, shards ...cluster.ShardID
 }
 
 // publishLocked passes on changes that have just been applied.
-func (s *service) publishLocked(changes []*plan.Change) {
+func (s *service) publishLocked(changes []*state.Change) {
 	maps.DeleteFunc(s.updates, func(_ cluster.MapVersion, u *update) bool { return u.expired() })
 	for _, change := range changes {
 		for _, n := range change.Nodes {

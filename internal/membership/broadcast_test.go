@@ -11,7 +11,7 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/membership/feed"
-	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 func TestTurnsAreGivenOneAtATimeAndPaidFor(t *testing.T) {
@@ -39,7 +39,7 @@ func TestNodeGetsItsOwnNewsAtOnceAndTheMapWhenClientsAsk(t *testing.T) {
 		o := &Options{Shards: 2, Replicas: 1, MinCopies: 1}
 		s := newService(o, slog.New(slog.DiscardHandler))
 		s.now = func() time.Duration { return 0 }
-		s.state = plan.NewState("c", o.settings())
+		s.state = state.NewState("c", o.settings())
 		s.leadLocked(1)
 		s.slow.take(nil, nil)
 
@@ -81,12 +81,12 @@ func TestNodeGetsItsOwnNewsAtOnceAndTheMapWhenClientsAsk(t *testing.T) {
 		publish := func(epoch cluster.Epoch) {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			change := &plan.Change{Format: plan.Format, Base: s.state.Version(), Shards: []*plan.ShardRecord{
+			change := &state.Change{Format: state.Format, Base: s.state.Version(), Shards: []*state.ShardRecord{
 				{Config: cluster.Config{Shard: 0, Epoch: epoch}, Home: []cluster.NodeName{"other"}},
 				{Config: cluster.Config{Shard: 1, Epoch: epoch}, Former: []cluster.Member{{Peer: self}}},
 			}}
 			check(t, s.state.Apply(change))
-			s.publishLocked([]*plan.Change{change})
+			s.publishLocked([]*state.Change{change})
 		}
 		publish(1)
 		if p := next().Preview; p == nil || len(p.Shards) != 1 || p.Shards[0].Shard != 1 {

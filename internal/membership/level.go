@@ -8,13 +8,14 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 // upgrade pins a level. A member that goes back to an older program after the survey stops when it meets the pin.
 func (s *service) upgrade(ctx context.Context, level release.Level) error {
 	members := admin.Upgrade{To: level}
 	members.AwaitMembers(describeMembers(s.group.Survey(ctx)))
-	return s.commit(ctx, func(p *plan.Planner) (*plan.Change, error) {
+	return s.commit(ctx, func(p *plan.Planner) (*state.Change, error) {
 		if err := p.Halted(); err != nil {
 			return nil, err
 		}

@@ -14,6 +14,7 @@ import (
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/membership/group"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 const (
@@ -92,7 +93,7 @@ func (s *service) execute(ctx context.Context, path string, r admin.Request, exc
 	case admin.UpgradePath:
 		err = s.upgrade(ctx, r.Level)
 	default:
-		err = s.commit(ctx, func(p *plan.Planner) (*plan.Change, error) { return decideCall(p, path, r) })
+		err = s.commit(ctx, func(p *plan.Planner) (*state.Change, error) { return decideCall(p, path, r) })
 	}
 	if err == nil {
 		s.logger.Info("carried out an operator's call", "call", path, "on", r.String())
@@ -111,10 +112,10 @@ func (s *service) recoverWithout(ctx context.Context, r admin.Request, members [
 	if len(r.Without) == 0 {
 		return nil
 	}
-	return s.commit(ctx, func(p *plan.Planner) (*plan.Change, error) { return decideCall(p, admin.RecoverPath, r) })
+	return s.commit(ctx, func(p *plan.Planner) (*state.Change, error) { return decideCall(p, admin.RecoverPath, r) })
 }
 
-func decideCall(p *plan.Planner, path string, r admin.Request) (*plan.Change, error) {
+func decideCall(p *plan.Planner, path string, r admin.Request) (*state.Change, error) {
 	if path == admin.RebuildPath {
 		return p.Rebuild(plan.Attestation{Nodes: r.Nodes, Stopped: r.Stopped, Destroyed: r.Destroyed}, rand.Uint32())
 	}
@@ -125,14 +126,14 @@ func decideCall(p *plan.Planner, path string, r admin.Request) (*plan.Change, er
 		// The command of release 0.6.0 names no version, and a number of shards is right at any.
 		return decideWord(p, path, r)
 	}
-	change, err := p.Following(r.Follows, func() (*plan.Change, error) { return decideWord(p, path, r) })
+	change, err := p.Following(r.Follows, func() (*state.Change, error) { return decideWord(p, path, r) })
 	if errors.Is(err, plan.ErrOvertaken) || errors.Is(err, plan.ErrReportsDue) {
 		err = admin.Overtaken(err)
 	}
 	return change, err
 }
 
-func decideWord(p *plan.Planner, path string, r admin.Request) (*plan.Change, error) {
+func decideWord(p *plan.Planner, path string, r admin.Request) (*state.Change, error) {
 	switch path {
 	case admin.RecoverPath:
 		return p.RecoverWithout(r.Without)
@@ -155,7 +156,7 @@ func decideWord(p *plan.Planner, path string, r admin.Request) (*plan.Change, er
 }
 
 // commit returns once the change that decide makes is applied.
-func (s *service) commit(ctx context.Context, decide func(*plan.Planner) (*plan.Change, error)) error {
+func (s *service) commit(ctx context.Context, decide func(*plan.Planner) (*state.Change, error)) error {
 	outcome := make(chan error, 1)
 	select {
 	case s.commands <- command{decide, outcome}:

@@ -14,6 +14,7 @@ import (
 	"example.com/catena/internal/base/setting"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 // Options are the flags of one member. The same ones serve for the first start
@@ -87,5 +88,5 @@ func (o *Options) complete() error {
 	case min(o.StandInGrace, o.FailureTimeout, o.SlowFrom) < 0:
 		return errors.New("--stand-in-grace, --failure-timeout and --slow-from must not be negative")
 	}
-	return errors.Join(plan.CheckSettings(o.settings()), o.CheckServer(o.Advertise))
+	return errors.Join(state.CheckSettings(o.settings()), o.CheckServer(o.Advertise))
 }

@@ -6,11 +6,11 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 // noteLocked follows a change that has just been applied, if it halts or rebuilds the service.
-func (s *service) noteLocked(c *plan.Change) {
+func (s *service) noteLocked(c *state.Change) {
 	if c.Behind != "" {
 		s.logger.Error("the service is older than the nodes' folders, and orders nothing until it is rebuilt", "reason", c.Behind)
 	}

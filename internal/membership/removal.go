@@ -9,6 +9,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 // removalWait ends the wait for nodes that cannot store a removal. The call then fails, though the removal stands.
@@ -18,7 +19,7 @@ const removalWait = 3 * time.Second
 // A caller repeats the call if a server dies meanwhile, so a node that is removed already is no error.
 func (s *service) remove(ctx context.Context, r admin.Request) error {
 	var at cluster.MapVersion
-	err := s.commit(ctx, func(p *plan.Planner) (*plan.Change, error) {
+	err := s.commit(ctx, func(p *plan.Planner) (*state.Change, error) {
 		if at = s.state.RemovedAt(r.Node); at > 0 {
 			return nil, p.Halted()
 		}

@@ -18,6 +18,7 @@ import (
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/group"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 const (
@@ -61,7 +62,7 @@ type service struct {
 	nextChange time.Time
 	// proposed is the last change that this member made, which it need not decode when it comes back.
 	proposed struct {
-		change *plan.Change
+		change *state.Change
 		data   []byte
 		// The decision began at began, and went to Raft at sent.
 		began, sent time.Time
@@ -70,7 +71,7 @@ type service struct {
 
 	mu sync.Mutex
 	// state is nil until Raft has started.
-	state  *plan.State
+	state  *state.State
 	roster group.Roster
 	// planner is nil, and term zero, unless this member leads.
 	planner *plan.Planner
@@ -90,7 +91,7 @@ type service struct {
 
 // command is an operator's call that waits for its turn between two changes.
 type command struct {
-	decide  func(*plan.Planner) (*plan.Change, error)
+	decide  func(*plan.Planner) (*state.Change, error)
 	outcome chan<- error
 }
 
@@ -146,7 +147,7 @@ func (s *service) run(ctx context.Context) error {
 	}
 }
 
-func (s *service) planLocked(p *plan.Planner) (*plan.Change, error) {
+func (s *service) planLocked(p *plan.Planner) (*state.Change, error) {
 	if s.begun != s.term && p.Halted() == nil {
 		// Before any such change, the whole service has either restarted or just been founded. An empty folder alone does not tell which.
 		if founded := s.beganEmpty && s.state.NodeCount() == 0; s.begun == 0 && !founded {
@@ -284,32 +285,32 @@ func (s *service) compact(encode func() ([]byte, error), store func([]byte)) err
 }
 
 // decode returns the state that the update's changes apply to, and those changes.
-func (s *service) decode(u *group.Update) (*plan.State, []*plan.Change, error) {
-	state := s.state
+func (s *service) decode(u *group.Update) (*state.State, []*state.Change, error) {
+	current := s.state
 	if u.Restore {
-		state = plan.NewState(s.group.Cluster(), s.group.Settings())
+		current = state.NewState(s.group.Cluster(), s.group.Settings())
 		if len(u.Snapshot) > 0 {
-			if err := json.Unmarshal(u.Snapshot, state); err != nil {
+			if err := json.Unmarshal(u.Snapshot, current); err != nil {
 				return nil, nil, fmt.Errorf("read a snapshot: %w", err)
 			}
-			state.Found(s.group.Settings())
+			current.Found(s.group.Settings())
 		}
 	}
-	changes := make([]*plan.Change, len(u.Entries))
+	changes := make([]*state.Change, len(u.Entries))
 	for i, data := range u.Entries {
 		if s.proposed.change != nil && bytes.Equal(data, s.proposed.data) {
 			changes[i] = s.proposed.change
 			continue
 		}
-		changes[i] = new(plan.Change)
+		changes[i] = new(state.Change)
 		if err := json.Unmarshal(data, changes[i]); err != nil {
 			return nil, nil, fmt.Errorf("read a committed change: %w", err)
 		}
-		if err := plan.CheckFormat("change", changes[i].Format); err != nil {
+		if err := state.CheckFormat("change", changes[i].Format); err != nil {
 			return nil, nil, err
 		}
 	}
-	return state, changes, nil
+	return current, changes, nil
 }
 
 // leadLocked ends the current term's sessions, and starts planning if term is not zero.

@@ -8,6 +8,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 const (
@@ -101,7 +102,7 @@ func (w *world) crowdDisks() {
 	}
 	w.comeToRest()
 	for _, n := range w.running() {
-		w.order(func(p *plan.Planner) (*plan.Change, error) { return p.Undrain(n.name) })
+		w.order(func(p *plan.Planner) (*state.Change, error) { return p.Undrain(n.name) })
 	}
 	w.settle()
 }
@@ -137,7 +138,7 @@ func (w *world) drainForGood() {
 	w.runFor(w.upTo(time.Second))
 	n := pick(w.random, w.running()...)
 	w.logf("the operator drains %s", n.name)
-	w.order(func(p *plan.Planner) (*plan.Change, error) {
+	w.order(func(p *plan.Planner) (*state.Change, error) {
 		// An operator whose drain is refused does without it.
 		change, _ := p.Drain(n.name)
 		return change, nil
@@ -153,7 +154,7 @@ func (w *world) loseForGood() {
 	}
 	n.destroyed = true
 	w.after(time.Second, func() {
-		w.order(func(p *plan.Planner) (*plan.Change, error) { return p.DeclareDestroyed(n.name) })
+		w.order(func(p *plan.Planner) (*state.Change, error) { return p.DeclareDestroyed(n.name) })
 	})
 	successor := w.addNode()
 	successor.rack = n.rack

@@ -6,6 +6,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 // Beyond the contract a recovery may lose writes, but never against what the service has been shown,
@@ -78,7 +79,7 @@ func (e *evidence) outdone(peer cluster.Peer) bool {
 }
 
 // planChecked returns the leader's next change, once it has held that against the answers to each seal.
-func (w *world) planChecked(l *leader) *plan.Change {
+func (w *world) planChecked(l *leader) *state.Change {
 	change := l.planner.Plan(w.now + l.skew)
 	if l.planner.Halted() != nil {
 		return change
@@ -106,7 +107,7 @@ func (w *world) planChecked(l *leader) *plan.Change {
 }
 
 // checkAssembly sees that a recovery ends no lower than its evidence and its word allow, and passes over no write that it could fetch.
-func (w *world) checkAssembly(l *leader, s *shard, r *plan.ShardRecord) {
+func (w *world) checkAssembly(l *leader, s *shard, r *state.ShardRecord) {
 	a := r.Config.Recovery.Assembly
 	last := s.lastCommitted(a)
 	// An epoch that may have opened can have left earlier commits out, on an earlier word.
@@ -139,7 +140,7 @@ func (w *world) checkAssembly(l *leader, s *shard, r *plan.ShardRecord) {
 	}
 }
 
-func wordIn(r *plan.ShardRecord) word {
+func wordIn(r *state.ShardRecord) word {
 	switch {
 	case r.AcceptLoss:
 		return acceptLoss
@@ -150,7 +151,7 @@ func wordIn(r *plan.ShardRecord) word {
 }
 
 // observeEvidence follows a record that has been committed. It runs before s.config changes.
-func (w *world) observeEvidence(s *shard, r *plan.ShardRecord) {
+func (w *world) observeEvidence(s *shard, r *state.ShardRecord) {
 	c := &r.Config
 	if wordIn(r) != s.word {
 		s.word, s.vouched = wordIn(r), cluster.Position{}
@@ -160,7 +161,7 @@ func (w *world) observeEvidence(s *shard, r *plan.ShardRecord) {
 		s.proven, s.proposed, s.lastOpened = cluster.Position{}, cluster.Position{}, c.Epoch
 		clear(s.tables)
 	case c.Recovery == nil:
-	case c.Epoch > s.config.Epoch && slices.ContainsFunc(r.Alarms, func(a plan.Alarm) bool { return a.Unwanted }):
+	case c.Epoch > s.config.Epoch && slices.ContainsFunc(r.Alarms, func(a state.Alarm) bool { return a.Unwanted }):
 		w.failf("the word to discard a copy of shard %d outlasts a seal", s.id)
 	case c.Recovery.Assembly != nil && s.word != noWord:
 		s.vouched = s.lastCommitted(c.Recovery.Assembly)

@@ -6,6 +6,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 // fault is a kind of trouble that strikes at or near n, and ends after length.
@@ -269,7 +270,7 @@ func (w *world) destroy(n *node, length time.Duration) {
 	// A late heartbeat of the dead run undoes the declaration, so it is made twice.
 	for _, delay := range [...]time.Duration{length, max(n.mute.remaining(w.now), w.faultTime) + 2*w.faultLength} {
 		w.after(delay, func() {
-			w.order(func(p *plan.Planner) (*plan.Change, error) { return p.DeclareDestroyed(n.name) })
+			w.order(func(p *plan.Planner) (*state.Change, error) { return p.DeclareDestroyed(n.name) })
 		})
 	}
 	w.after(w.upTo(2*length), func() { w.start(w.addNode()) })
@@ -319,7 +320,7 @@ func (w *world) pauseService(_ *node, length time.Duration) {
 func (w *world) drain(n *node, length time.Duration) {
 	// A refused command is repeated, so the drain must not come after its end.
 	over := false
-	w.order(func(p *plan.Planner) (*plan.Change, error) {
+	w.order(func(p *plan.Planner) (*state.Change, error) {
 		if over {
 			return nil, nil
 		}
@@ -327,6 +328,6 @@ func (w *world) drain(n *node, length time.Duration) {
 	})
 	w.after(2*length, func() {
 		over = true
-		w.order(func(p *plan.Planner) (*plan.Change, error) { return p.Undrain(n.name) })
+		w.order(func(p *plan.Planner) (*state.Change, error) { return p.Undrain(n.name) })
 	})
 }

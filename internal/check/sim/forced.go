@@ -6,6 +6,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 // Some runs end beyond the contract: so many disks are lost or old that shards go on only
@@ -159,7 +160,7 @@ func (s *shard) leadsTo(write, database cluster.Position) bool {
 func (w *world) forceRecoveries() {
 	w.after(w.upTo(8*tick/time.Duration(1+len(w.shards)/10)), w.forceRecoveries)
 	s := pick(w.random, w.shards...)
-	w.order(func(p *plan.Planner) (*plan.Change, error) {
+	w.order(func(p *plan.Planner) (*state.Change, error) {
 		running := slices.ContainsFunc(s.opened, func(m cluster.Member) bool { return w.runsUnsealed(s, m) })
 		if running || w.service.state.Shard(s.id) == nil || s.config.Recovery == nil || s.config.Recovery.Assembly != nil {
 			return nil, nil
@@ -208,7 +209,7 @@ func (w *world) servesUnsealed(n *node) bool {
 }
 
 // hasSurvivor reports whether the recovery that r orders has heard a member that has kept running, with a sound copy.
-func (w *world) hasSurvivor(s *shard, r *plan.ShardRecord) bool {
+func (w *world) hasSurvivor(s *shard, r *state.ShardRecord) bool {
 	return slices.ContainsFunc(r.LastOpen, func(m cluster.Member) bool {
 		n := w.byName[m.Node]
 		return slices.Contains(r.Config.Recovery.Assembly.Sources, m.Peer) && !s.damagedIn(n, m.Run) && !n.declaredDestroyed && !s.outdone(m.Peer)
@@ -216,13 +217,13 @@ func (w *world) hasSurvivor(s *shard, r *plan.ShardRecord) bool {
 }
 
 // restsOnWord reports whether an operator's word may stand in for something in the recovery that r orders.
-func (w *world) restsOnWord(r *plan.ShardRecord) bool {
+func (w *world) restsOnWord(r *state.ShardRecord) bool {
 	destroyed := slices.ContainsFunc(r.LastOpen, func(m cluster.Member) bool { return w.byName[m.Node].declaredDestroyed })
 	return destroyed || r.Rebuilt || wordIn(r) != noWord
 }
 
 // followAssembly makes the history that of a recovery, and notes who has the acknowledged writes that it lacks.
-func (w *world) followAssembly(s *shard, r *plan.ShardRecord) {
+func (w *world) followAssembly(s *shard, r *state.ShardRecord) {
 	before := s.history
 	w.noteUndecided(s, r.Config.Recovery.Assembly, r.Config.Epoch)
 	s.adopt(r.Config.Recovery.Assembly, r.Config.Epoch)
@@ -258,7 +259,7 @@ func (w *world) followAssembly(s *shard, r *plan.ShardRecord) {
 }
 
 // followSecondAdding takes a shard that a rebuild has forgotten, and that is added again, for one that is recovered from nothing.
-func (w *world) followSecondAdding(s *shard, r plan.ShardRecord) {
+func (w *world) followSecondAdding(s *shard, r state.ShardRecord) {
 	for _, n := range w.nodes {
 		if c := n.disk.copyOf(s); c != nil && c.history.Promised > 0 && !n.declaredDestroyed {
 			w.failf("shard %d is added again, although %s has a copy", s.id, n.name)

@@ -7,12 +7,13 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 // powerCut stops everything. The late nodes come back well after the others.
 func (w *world) powerCut(late []*node, length time.Duration) {
 	w.failService(nil, length)
-	w.order(func(p *plan.Planner) (*plan.Change, error) { return p.Restarted(), nil })
+	w.order(func(p *plan.Planner) (*state.Change, error) { return p.Restarted(), nil })
 	for _, n := range w.nodes {
 		if slices.Contains(late, n) {
 			w.outage(n, true, length+w.faultLength+w.upTo(w.faultTime/2))
@@ -77,7 +78,7 @@ func (w *world) giveUpRack(n *node, length time.Duration) {
 // recoverWithout gives the order if the risk does not come true, which is when
 // the contract would cover the loss of n's disk.
 func (w *world) recoverWithout(n *node) {
-	w.order(func(p *plan.Planner) (*plan.Change, error) {
+	w.order(func(p *plan.Planner) (*state.Change, error) {
 		shards := w.shardsOf(n)
 		if !w.covers(n, shards) {
 			return nil, nil
@@ -91,7 +92,7 @@ func (w *world) recoverWithout(n *node) {
 }
 
 // unlessRefused is for a command that the operator does not repeat.
-func unlessRefused(change *plan.Change, _ error) *plan.Change { return change }
+func unlessRefused(change *state.Change, _ error) *state.Change { return change }
 
 // leftOutWrite is on the disk of a node that a recovery did without. It must
 // stay there until the operator discards it, or the disk is lost.
@@ -108,7 +109,7 @@ func (s *shard) forgetLeftOut(n *node) {
 }
 
 // observeRecord follows the operator's orders and the alarms. It runs before s.config changes.
-func (w *world) observeRecord(r *plan.ShardRecord) {
+func (w *world) observeRecord(r *state.ShardRecord) {
 	s := w.shards[r.Config.Shard]
 	if w.trace != nil && (len(r.Rifts) > 0 || r.Config.Recovery != nil) {
 		w.logf("shard %d has the rifts %v, the alarms %v, the evidence %v, and the words %v %v for %v", s.id, r.Rifts, r.Alarms, r.Evidence, r.AcceptLoss, r.Without, r.Reach)
@@ -154,7 +155,7 @@ type doubt struct {
 }
 
 // noteDoubt notes what the recovery that r orders leaves out. A rebuilt service has forgotten the fate of all earlier entries.
-func (s *shard) noteDoubt(r *plan.ShardRecord) {
+func (s *shard) noteDoubt(r *state.ShardRecord) {
 	d := doubt{seal: r.Config.Epoch}
 	if a := r.Config.Recovery.Assembly; !r.Rebuilt {
 		// An epoch that never opened overrules nothing. That a later one kept its opening entry is not on record.
@@ -167,7 +168,7 @@ func (s *shard) noteDoubt(r *plan.ShardRecord) {
 
 // hasCause reports whether a new alarm is about an entry that the history lacks, or admits that it may not be.
 // Only after a recovery that is in doubt can the service not tell such an entry from one that never committed.
-func (s *shard) hasCause(a plan.Alarm) bool {
+func (s *shard) hasCause(a state.Alarm) bool {
 	return slices.ContainsFunc(s.doubts, func(d doubt) bool {
 		return a.Vague || !s.hasCommitted(a.Write) && a.Write.Compare(d.end) > 0 && a.Write.Epoch < d.seal
 	})
@@ -180,7 +181,7 @@ func (s *shard) hasCommitted(at cluster.Position) bool {
 // answerAlarm has the operator discard a kept copy in a while.
 func (w *world) answerAlarm(s *shard, n *node) {
 	w.after(w.upTo(2*w.faultLength)+w.alarmTime, func() {
-		w.order(func(p *plan.Planner) (*plan.Change, error) {
+		w.order(func(p *plan.Planner) (*state.Change, error) {
 			if !slices.Contains(p.Explain(s.id).KeptBy, n.name) {
 				return nil, nil
 			}
@@ -201,7 +202,7 @@ func (w *world) answerAlarm(s *shard, n *node) {
 }
 
 // noteLeftOut looks at the disks of the nodes that an assembly does without. For all that the service can tell, any write past its end was acknowledged.
-func (w *world) noteLeftOut(s *shard, r *plan.ShardRecord) {
+func (w *world) noteLeftOut(s *shard, r *state.ShardRecord) {
 	table, end := r.Config.Recovery.Assembly.Table, r.Config.Recovery.Assembly.End
 	for _, name := range r.Without {
 		n := w.byName[name]

@@ -8,6 +8,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 // outvote takes copies of all members but one while they run, makes a write, cuts the
@@ -33,12 +34,12 @@ func (s script) outvote(index int) (late *node) {
 }
 
 // leaveOutWrite has the operator go on without the one node that has the last write, which so leaves the history.
-func (s script) leaveOutWrite(order func(*plan.Planner, *node) (*plan.Change, error)) (late *node, lost cluster.Position) {
+func (s script) leaveOutWrite(order func(*plan.Planner, *node) (*state.Change, error)) (late *node, lost cluster.Position) {
 	late = s.outvote(1)
 	s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
 	lost = s.position(s.committed())
 	s.history, s.missing, s.givenUp = s.history[:s.committed()-1], 1, []*node{late}
-	s.order(func(p *plan.Planner) (*plan.Change, error) { return order(p, late) })
+	s.order(func(p *plan.Planner) (*state.Change, error) { return order(p, late) })
 	s.runFor(30 * time.Second)
 	return late, lost
 }
@@ -68,10 +69,10 @@ func TestNoWaitStandsInForALateNode(t *testing.T) {
 }
 
 func TestLateNodeKeepsAnAcknowledgedWriteThatWasLeftOut(t *testing.T) {
-	for name, order := range map[string]func(*plan.Planner, *node) (*plan.Change, error){
-		"recover":     func(p *plan.Planner, n *node) (*plan.Change, error) { return p.RecoverWithout([]string{n.rack}) },
-		"destroyed":   func(p *plan.Planner, n *node) (*plan.Change, error) { return p.DeclareDestroyed(n.name) },
-		"accept-loss": func(p *plan.Planner, _ *node) (*plan.Change, error) { return p.AcceptLoss(0) },
+	for name, order := range map[string]func(*plan.Planner, *node) (*state.Change, error){
+		"recover":     func(p *plan.Planner, n *node) (*state.Change, error) { return p.RecoverWithout([]string{n.rack}) },
+		"destroyed":   func(p *plan.Planner, n *node) (*state.Change, error) { return p.DeclareDestroyed(n.name) },
+		"accept-loss": func(p *plan.Planner, _ *node) (*state.Change, error) { return p.AcceptLoss(0) },
 	} {
 		// With a spare node the chain becomes whole, when other copies are dropped.
 		for _, nodes := range []int{3, 4} {
@@ -101,7 +102,7 @@ func TestLateNodeKeepsAnAcknowledgedWriteThatWasLeftOut(t *testing.T) {
 func TestAKeptCopyIsNotDiscardedWhileItMayBeTheLast(t *testing.T) {
 	play(t, 3, 3, func(s script) {
 		s.alarmTime = time.Minute
-		late, _ := s.leaveOutWrite(func(p *plan.Planner, n *node) (*plan.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+		late, _ := s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) { return p.RecoverWithout([]string{n.rack}) })
 		s.start(late)
 		s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
 		members := s.members()
@@ -120,7 +121,7 @@ func TestLateNodeThatComesDuringTheRecoveryLosesNothing(t *testing.T) {
 		late := s.outvote(2)
 		s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
 		claims := s.hold(func(e envelope) bool { return e.report != nil && e.report.Assembled })
-		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.RecoverWithout([]string{string(late.name)}) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.RecoverWithout([]string{string(late.name)}) })
 		s.await("the assembly", func() bool { return len(claims.deliveries) > 0 })
 		s.tap = nil
 		s.start(late)
@@ -132,7 +133,7 @@ func TestLateNodeThatComesDuringTheRecoveryLosesNothing(t *testing.T) {
 // keepWrite leaves a late node running, with a write under an alarm that the operator has yet to answer.
 func (s script) keepWrite() (late *node) {
 	s.alarmTime = time.Minute
-	late, _ = s.leaveOutWrite(func(p *plan.Planner, n *node) (*plan.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+	late, _ = s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) { return p.RecoverWithout([]string{n.rack}) })
 	s.start(late)
 	s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
 	return late
@@ -142,7 +143,7 @@ func TestADiscardOutlastsARegistrationThatIsAheadOfItsReports(t *testing.T) {
 	play(t, 3, 3, func(s script) {
 		late := s.keepWrite()
 		news := s.hold(func(e envelope) bool { return e.delta != nil && e.to == late })
-		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.Discard(late.name, nil) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Discard(late.name, nil) })
 		s.await("the order", func() bool { return len(s.config.Discard) > 0 })
 		leader := s.service.leader
 		s.require(leader.planner.Register(s.now+leader.skew, late.latest.registration()) == nil, "the node cannot register again")
@@ -162,7 +163,7 @@ func TestALeftOutWriteGoesWithItsDisk(t *testing.T) {
 		s.history, s.missing, s.losses = s.history[:s.committed()-1], 0, nil
 		// No process starts between the two losses of the disk.
 		s.require(s.swapDisk(late, late.disk.clone(), forever), "the script goes beyond the contract")
-		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.RecoverWithout([]string{late.rack}) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.RecoverWithout([]string{late.rack}) })
 		s.runFor(30 * time.Second)
 		s.require(len(s.leftOut) == 1, "no write is left out")
 		s.wipe(late)

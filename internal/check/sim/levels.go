@@ -3,7 +3,7 @@ package sim
 import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -25,12 +25,12 @@ func (p *process) noticeLevels() {
 }
 
 // observeLevels follows a change to a state that had these levels before it.
-func (w *world) observeLevels(before release.Levels, change *plan.Change) {
+func (w *world) observeLevels(before release.Levels, change *state.Change) {
 	now := w.service.state.Levels()
 	if !now.Covers(before) || now.InForce > now.Pinned {
 		w.failf("the service goes from the levels %+v to %+v", before, now)
 	}
-	if change.Format > plan.Format+int(now.Pinned) {
+	if change.Format > state.Format+int(now.Pinned) {
 		w.failf("a change has format %d, at which a member of level %d would stop", change.Format, now.Pinned)
 	}
 	if now != before {

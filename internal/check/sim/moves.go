@@ -11,6 +11,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 	server "example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store"
@@ -35,7 +36,7 @@ func (w *world) startMoves() {
 }
 
 func (w *world) addShards() {
-	w.order(func(p *plan.Planner) (*plan.Change, error) { return p.AddShards(w.cluster.Shards + w.added) })
+	w.order(func(p *plan.Planner) (*state.Change, error) { return p.AddShards(w.cluster.Shards + w.added) })
 }
 
 // growTo follows the service when it first publishes a shard.

@@ -7,6 +7,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 	"example.com/catena/internal/replication/chain"
 )
 
@@ -31,7 +32,7 @@ func TestATailThatCommitsAfterAForcedRecoveryKeepsTheWrite(t *testing.T) {
 				s.outage(head, true, tick)
 				s.replaceDisk(head, image)
 				s.runFor(5 * time.Second)
-				s.order(func(p *plan.Planner) (*plan.Change, error) { return p.AcceptLoss(s.id) })
+				s.order(func(p *plan.Planner) (*state.Change, error) { return p.AcceptLoss(s.id) })
 				s.evicted(tail)
 				for range laterWrites {
 					s.write()

@@ -6,6 +6,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 // checkRacks sees that no chain within one rack is formed, opened or taken for whole in a
@@ -65,7 +66,7 @@ func (w *world) retireRacks() {
 	for _, n := range w.nodes {
 		// A rebuilt service does not know the racks of absent nodes.
 		if n.destroyed && (n.rack != living[0].rack || w.rebuildKnewRacks) {
-			w.order(func(p *plan.Planner) (*plan.Change, error) { return p.Remove(n.name) })
+			w.order(func(p *plan.Planner) (*state.Change, error) { return p.Remove(n.name) })
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 // disaster is the truth about losses of the service's state.
@@ -114,7 +115,7 @@ func (w *world) loseState(rollBack bool) {
 	w.depose()
 	w.logf("the service loses its state (rolled back: %v)", rollBack)
 	w.stateLost, w.rolledBack, w.lostAt = true, rollBack, w.now
-	w.service.state = plan.NewState(cluster.ID(fmt.Sprint("founded at ", w.now)), w.cluster)
+	w.service.state = state.NewState(cluster.ID(fmt.Sprint("founded at ", w.now)), w.cluster)
 	if !rollBack {
 		return
 	}
@@ -125,7 +126,7 @@ func (w *world) loseState(rollBack bool) {
 
 // planAfterLoss returns the leader's next change while the state is lost. Until a node
 // that knows better has been heard, no service can tell, so the contract has it wait for one.
-func (w *world) planAfterLoss(l *leader) *plan.Change {
+func (w *world) planAfterLoss(l *leader) *state.Change {
 	change := l.planner.Plan(w.now + l.skew)
 	if l.planner.NeedsRebuild() == nil {
 		return nil
@@ -175,7 +176,7 @@ func (w *world) operate() {
 }
 
 // rebuild gives the operator's order, with the truth about the nodes that have not reported.
-func (w *world) rebuild(l *leader, patient bool) *plan.Change {
+func (w *world) rebuild(l *leader, patient bool) *state.Change {
 	l.rebuildDue = false
 	need := l.planner.NeedsRebuild()
 	if need == nil {
@@ -208,7 +209,7 @@ func (w *world) rebuild(l *leader, patient bool) *plan.Change {
 }
 
 // observeProofs finds the shards that a change is about to vouch for.
-func (w *world) observeProofs(change *plan.Change) {
+func (w *world) observeProofs(change *state.Change) {
 	for _, r := range change.Shards {
 		if old := w.service.state.Shard(r.Config.Shard); old != nil && old.Unsure && !r.Unsure && !r.Config.Open {
 			w.counts[ProvenShards]++
@@ -223,7 +224,7 @@ func (w *world) observeProofs(change *plan.Change) {
 }
 
 // observeChange follows a halt or a rebuild that has just been applied.
-func (w *world) observeChange(change *plan.Change) {
+func (w *world) observeChange(change *state.Change) {
 	if change.Behind != "" {
 		w.logf("the service halts: %s", change.Behind)
 		w.counts[Halts]++
@@ -247,7 +248,7 @@ func (w *world) observeChange(change *plan.Change) {
 	// A machine may have been destroyed just after it reported.
 	for _, n := range w.nodes {
 		if n.destroyed {
-			w.order(func(p *plan.Planner) (*plan.Change, error) { return p.DeclareDestroyed(n.name) })
+			w.order(func(p *plan.Planner) (*state.Change, error) { return p.DeclareDestroyed(n.name) })
 		}
 	}
 	if l := w.service.leader; l != nil {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 // leaveBehind stops the nodes before they can hear of it, and has a whole chain without them take a write.
@@ -101,9 +102,9 @@ func TestRebuildSeesThroughAnErasedCopy(t *testing.T) {
 		s.leaveBehind(old[1:]...)
 		// The shard gives up on the other two sooner than it would by itself.
 		for _, n := range old[1:] {
-			s.order(func(p *plan.Planner) (*plan.Change, error) { return p.DeclareDestroyed(n.name) })
+			s.order(func(p *plan.Planner) (*state.Change, error) { return p.DeclareDestroyed(n.name) })
 		}
-		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.Drain(old[0].name) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Drain(old[0].name) })
 		s.await("an erased copy", func() bool { return old[0].disk.copyOf(s.shard) == nil })
 		s.write()
 		s.runFor(tick)
@@ -164,7 +165,7 @@ func TestRebuildKeepsAWriteThatAnEarlierRecoveryLeftOut(t *testing.T) {
 					if fate == "older than the epoch table" {
 						s.replicaSizes.Chain.Epochs = 1
 					}
-					late, lost := s.leaveOutWrite(func(p *plan.Planner, n *node) (*plan.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+					late, lost := s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) { return p.RecoverWithout([]string{n.rack}) })
 					if fate != "never checked" {
 						s.start(late)
 						s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
@@ -179,7 +180,7 @@ func TestRebuildKeepsAWriteThatAnEarlierRecoveryLeftOut(t *testing.T) {
 					s.rebuildFrom(len(survivors))
 					if fate == "alarmed and stopped" {
 						s.requireWaitFor(late)
-						s.order(func(p *plan.Planner) (*plan.Change, error) { return p.RecoverWithout([]string{string(late.name)}) })
+						s.order(func(p *plan.Planner) (*state.Change, error) { return p.RecoverWithout([]string{string(late.name)}) })
 					}
 					s.write()
 					s.start(late)
@@ -249,7 +250,7 @@ func TestAForcedRecoveryPassesOverAnAssemblerThatNobodyReaches(t *testing.T) {
 					s.start(n)
 				}
 				s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
-				s.order(func(p *plan.Planner) (*plan.Change, error) {
+				s.order(func(p *plan.Planner) (*state.Change, error) {
 					if word == "accept-loss" {
 						return p.AcceptLoss(s.id)
 					}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 	"example.com/catena/internal/replication/chain"
 )
 
@@ -146,7 +147,7 @@ func TestLossBeyondTheContractNeedsAnOperator(t *testing.T) {
 		s.require(!s.service.leader.planner.Explain(s.id).Available, "it goes on from an old disk by itself")
 
 		s.history, s.missing = s.history[:kept], 1
-		s.order(func(p *plan.Planner) (*plan.Change, error) { return p.AcceptLoss(s.id) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.AcceptLoss(s.id) })
 		s.write()
 		s.require(s.counter(s.committed()) == 3, "it does not go on from what was left")
 	})

@@ -9,21 +9,22 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/membership"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 // service stands for the Raft group: one state, and at times a leader.
 type service struct {
-	state *plan.State
+	state *state.State
 	// leader is nil while there is no quorum.
 	leader *leader
 	// commands are the operator's. Each is repeated until it has taken effect.
 	commands []command
 	// lastMap was made from mapped.
 	lastMap *cluster.Map
-	mapped  *plan.State
+	mapped  *state.State
 }
 
-type command func(*plan.Planner) (*plan.Change, error)
+type command func(*plan.Planner) (*state.Change, error)
 
 type leader struct {
 	planner *plan.Planner
@@ -31,7 +32,7 @@ type leader struct {
 	skew  time.Duration
 	pause period
 	// proposal is the change that Raft is working on.
-	proposal *plan.Change
+	proposal *state.Change
 	planDue  bool
 	// rebuildDue says that the operator wants to rebuild the service.
 	rebuildDue bool
@@ -39,7 +40,7 @@ type leader struct {
 }
 
 func (w *world) startService() {
-	w.service = service{state: plan.NewState("sim", w.cluster)}
+	w.service = service{state: state.NewState("sim", w.cluster)}
 	w.elect()
 	gap := tick / 2
 	if w.timed {
@@ -70,7 +71,7 @@ func (w *world) elect() {
 }
 
 func (w *world) restoreFromSnapshot() {
-	restored := new(plan.State)
+	restored := new(state.State)
 	data, err := json.Marshal(w.service.state)
 	if err == nil {
 		err = json.Unmarshal(data, restored)
@@ -151,7 +152,7 @@ func (w *world) plan() {
 
 // nextCommand returns the change for the oldest command that makes one, which stays queued until that commits.
 // The others take no time, or a burst of them would hold up the operator for longer than a cluster has to settle.
-func (w *world) nextCommand(l *leader) *plan.Change {
+func (w *world) nextCommand(l *leader) *state.Change {
 	for len(w.service.commands) > 0 {
 		oldest := w.service.commands[0]
 		change, err := oldest(l.planner)
@@ -169,7 +170,7 @@ func (w *world) nextCommand(l *leader) *plan.Change {
 
 func (w *world) order(c command) { w.service.commands = append(w.service.commands, c) }
 
-func (w *world) commitChange(change *plan.Change) {
+func (w *world) commitChange(change *state.Change) {
 	for _, record := range change.Shards {
 		w.growTo(record.Config.Shard)
 	}

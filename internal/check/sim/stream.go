@@ -8,7 +8,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership"
 	"example.com/catena/internal/membership/feed"
-	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 	"example.com/catena/internal/replication/mesh"
 )
 
@@ -228,7 +228,7 @@ func (p *process) sendPreview() {
 }
 
 // publish passes a committed change on.
-func (w *world) publish(change *plan.Change) {
+func (w *world) publish(change *state.Change) {
 	for _, n := range change.Nodes {
 		w.byName[n.Name].latest.sendPreview()
 	}

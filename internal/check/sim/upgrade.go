@@ -7,6 +7,7 @@ import (
 
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 // A process of an older program is this build, which says and stores nothing of the levels above its own.
@@ -47,7 +48,7 @@ func (w *world) startUpgrade() {
 }
 
 func (w *world) orderUpgrade() {
-	w.order(func(p *plan.Planner) (*plan.Change, error) { return unlessRefused(p.Upgrade(release.Highest)), nil })
+	w.order(func(p *plan.Planner) (*state.Change, error) { return unlessRefused(p.Upgrade(release.Highest)), nil })
 }
 
 // replaceProgram also restarts the node, unless the operator cannot reach it.

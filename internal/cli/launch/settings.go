@@ -16,7 +16,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/membership/plan"
+	"example.com/catena/internal/membership/state"
 )
 
 // Settings are the flags that a folder keeps for good. Zero stands for the
@@ -79,7 +79,7 @@ func (s Settings) Check() error {
 	case s.Nodes > math.MaxUint16 || s.Port > math.MaxUint16-s.Nodes-Members+1:
 		return fmt.Errorf("--port is %d, which leaves too few ports for %d nodes and %d members", s.Port, s.Nodes, Members)
 	}
-	return plan.CheckSettings(cluster.Settings{Shards: s.Shards, Replicas: s.Replicas, MinCopies: s.MinCopies, IDWindow: s.IDWindow})
+	return state.CheckSettings(cluster.Settings{Shards: s.Shards, Replicas: s.Replicas, MinCopies: s.MinCopies, IDWindow: s.IDWindow})
 }
 
 // agreeWith names each flag that was given with another value than kept.

@@ -7,19 +7,12 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
-
-// ShardCount counts the founders and the shards that were added.
-func (s *State) ShardCount() int {
-	if first := s.Shard(0); first != nil {
-		return max(s.Settings().Shards, first.Config.Count)
-	}
-	return s.Settings().Shards
-}
 
 // AddShards lets ranges move from now on, and adds shards that own nothing until there are at least so many. Every
 // configuration has the count, so every node that has a copy stores it with its memo, and a rebuild finds it.
-func (p *Planner) AddShards(count int) (*Change, error) {
+func (p *Planner) AddShards(count int) (*state.Change, error) {
 	p.sync()
 	count = max(count, len(p.shards))
 	if !p.state.Placed() {
@@ -36,13 +29,13 @@ func (p *Planner) AddShards(count int) (*Change, error) {
 		return nil, fmt.Errorf("a node that has been away since the rebuild of the membership service may hold shards that no other knows of: "+
 			"start %s, or use `catena destroyed` if the disk is gone", joinNames(absent))
 	}
-	change := &Change{Format: Format, Base: p.synced}
-	var added ShardRecord
+	change := &state.Change{Format: state.Format, Base: p.synced}
+	var added state.ShardRecord
 	if binding := p.state.Binding(); binding.Generation > 0 {
 		// Nodes take no epoch of an earlier generation, and the versions that come to the shard have made the rebuilds' jumps.
 		added.Config.Origin, added.Config.Era = binding.FirstEpoch(), added.Config.Era.Next(binding.FirstEpoch())
 		// A node that was wrongly called destroyed may return with the writes of an earlier shard of this number.
-		added.Rifts = Rifts{{Until: binding.FirstEpoch()}}
+		added.Rifts = state.Rifts{{Until: binding.FirstEpoch()}}
 	}
 	for id := range cluster.ShardID(count) {
 		record := *cmp.Or(p.state.Shard(id), &added)
@@ -89,7 +82,7 @@ func (p *Planner) placeAdded() {
 }
 
 // doubtRanges closes the shard until it has compared its ranges with all others', if ranges may move.
-func doubtRanges(r *ShardRecord) {
+func doubtRanges(r *state.ShardRecord) {
 	if r.Config.Count > 0 {
 		r.Config.Doubt = r.Config.Epoch
 	}

@@ -5,79 +5,36 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
-// Alarm says that a copy has writes which the chain lacks. It keeps the node late, whatever folder that starts on, until
-// a recovery takes the writes in, they are set aside, the copy is erased on an operator's word, or the disk is declared destroyed.
-type Alarm struct {
-	// Peer is the run that has shown the copy.
-	cluster.Peer
-	Reason string `json:"reason"`
-	// Write is the last such write. It tells one copy from another.
-	Write cluster.Position `json:"write,omitzero"`
-	// Vague says that the chain may have it after all.
-	Vague bool `json:"vague,omitempty"`
-	// Unwanted is an operator's word that this copy is to be erased. It lapses at a seal.
-	Unwanted bool `json:"unwanted,omitempty"`
-	// Discard orders the run to erase it. It stands only while that run and a full copy are in contact.
-	Discard bool `json:"discard,omitempty"`
-}
-
-func leftOutAlarm(peer cluster.Peer, write cluster.Position, rift *Rift) Alarm {
+func leftOutAlarm(peer cluster.Peer, write cluster.Position, rift *state.Rift) state.Alarm {
 	reason := "it has writes up to entry %v, which a recovery left out, and which may have been acknowledged"
 	if rift.Vague {
 		reason = "it ends at entry %v, which is too old for the service to tell whether the shard has its writes"
 	}
-	return Alarm{Peer: peer, Reason: fmt.Sprintf(reason, write), Write: write, Vague: rift.Vague}
-}
-
-// AlarmOf returns the node's alarm, or nil.
-func (r *ShardRecord) AlarmOf(name cluster.NodeName) *Alarm {
-	if i := slices.IndexFunc(r.Alarms, func(a Alarm) bool { return a.Node == name }); i >= 0 {
-		return &r.Alarms[i]
-	}
-	return nil
-}
-
-// Alarmed reports whether the node's copy has an alarm.
-func (r *ShardRecord) Alarmed(name cluster.NodeName) bool { return r.AlarmOf(name) != nil }
-
-// RaiseAlarm records a, in the place of any alarm that its node has.
-func (r *ShardRecord) RaiseAlarm(a Alarm) {
-	r.Alarms = slices.Clone(r.Alarms)
-	if old := r.AlarmOf(a.Node); old != nil {
-		*old = a
-	} else {
-		r.Alarms = append(r.Alarms, a)
-	}
-	r.MakeLate(a.Node)
-}
-
-// ForgetDiscards prepares a seal, under which a kept copy may turn out to be the last.
-func (r *ShardRecord) ForgetDiscards() {
-	for _, a := range r.Alarms {
-		a.Unwanted, a.Discard = false, false
-		r.RaiseAlarm(a)
-	}
+	return state.Alarm{Peer: peer, Reason: fmt.Sprintf(reason, write), Write: write, Vague: rift.Vague}
 }
 
 // noteAlarms records the replicas' alarms, so that they outlast a restart of the
 // node or of the leader, and forgets those whose copy is gone.
 func (p *Planner) noteAlarms(s *shard) {
-	alarms := slices.DeleteFunc(slices.Clone(s.record.Alarms), func(a Alarm) bool {
+	alarms := slices.DeleteFunc(slices.Clone(s.record.Alarms), func(a state.Alarm) bool {
 		n := p.node(a.Node)
 		report, _ := s.report(n)
 		return n.gone() || report.Erased && n.Peer == a.Peer
 	})
 	if len(alarms) < len(s.record.Alarms) {
-		p.edit(s, func(r *ShardRecord) { r.Alarms = alarms })
+		p.edit(s, func(r *state.ShardRecord) { r.Alarms = alarms })
 	}
 	p.alarmForFiles(s)
 	for _, report := range s.reports {
 		// A recovery since the report has made the node late, and may have taken its writes in.
 		judged := report.Epoch < s.record.Rifts.Until() && report.Epoch != s.record.Config.Epoch
 		if n := report.from; report.Alarm != "" && !report.stale() && !judged && !n.gone() && !s.record.Alarmed(n.Node) {
-			p.edit(s, func(r *ShardRecord) { r.RaiseAlarm(Alarm{Peer: n.Peer, Reason: report.Alarm, Write: report.Kept}) })
+			p.edit(s, func(r *state.ShardRecord) {
+				r.RaiseAlarm(state.Alarm{Peer: n.Peer, Reason: report.Alarm, Write: report.Kept})
+			})
 		}
 	}
 	p.confirmDiscards(s)
@@ -96,17 +53,17 @@ func (p *Planner) confirmDiscards(s *shard) {
 		case a.Discard && present && n.Peer == a.Peer:
 		case a.Discard:
 			a.Discard, s.unwantedAt = false, p.now
-			p.edit(s, func(r *ShardRecord) { r.RaiseAlarm(a) })
+			p.edit(s, func(r *state.ShardRecord) { r.RaiseAlarm(a) })
 		case !present || !s.shows(n, &a):
 			s.unwantedAt = p.now
 		case n.Peer != a.Peer && s.record.Config.Index(n.Peer) >= 0:
 			// A member erases nothing. The copy was a clone's, from which this run has taken its name back.
-			p.edit(s, func(r *ShardRecord) {
-				r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(other Alarm) bool { return other == a })
+			p.edit(s, func(r *state.ShardRecord) {
+				r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(other state.Alarm) bool { return other == a })
 			})
 		case slices.ContainsFunc(full, func(n *node) bool { return n.health.HeardAt() > s.unwantedAt }):
 			a.Peer, a.Discard = n.Peer, true
-			p.edit(s, func(r *ShardRecord) { r.RaiseAlarm(a) })
+			p.edit(s, func(r *state.ShardRecord) { r.RaiseAlarm(a) })
 		default:
 			for _, n := range full {
 				p.await(s, n)
@@ -116,7 +73,7 @@ func (p *Planner) confirmDiscards(s *shard) {
 }
 
 // shows reports whether n's run has shown the copy that a is about, or one with nothing to keep.
-func (s *shard) shows(n *node, a *Alarm) bool {
+func (s *shard) shows(n *node, a *state.Alarm) bool {
 	holdings := s.claim(n, n.Peer).Holdings
 	if holdings == nil {
 		return false
@@ -142,7 +99,7 @@ func (p *Planner) orderDiscards(s *shard) {
 	if slices.Equal(discard, s.record.Config.Discard) {
 		return
 	}
-	p.edit(s, func(r *ShardRecord) {
+	p.edit(s, func(r *state.ShardRecord) {
 		r.Config.Discard, r.LastOpen = discard, slices.Clone(r.LastOpen)
 		for _, peer := range discard {
 			if i := indexOf(r.LastOpen, peer.Node); i >= 0 {
@@ -179,7 +136,7 @@ func (p *Planner) fullCopies(s *shard) (nodes []*node) {
 
 // Discard has a node erase the copies that it keeps under an alarm, so that it
 // can hold those shards again. The alarms for its files just end. Unless only is nil, it applies to that shard alone.
-func (p *Planner) Discard(name cluster.NodeName, only *cluster.ShardID) (*Change, error) {
+func (p *Planner) Discard(name cluster.NodeName, only *cluster.ShardID) (*state.Change, error) {
 	p.sync()
 	n := p.listed(name)
 	if n == nil {
@@ -200,13 +157,13 @@ func (p *Planner) Discard(name cluster.NodeName, only *cluster.ShardID) (*Change
 		}
 	}
 	for _, s := range shards {
-		if p.edit(s, func(r *ShardRecord) { dismissFiles(r, name) }); !s.record.Alarmed(name) {
+		if p.edit(s, func(r *state.ShardRecord) { dismissFiles(r, name) }); !s.record.Alarmed(name) {
 			continue
 		}
 		s.unwantedAt = p.now
 		a := *s.record.AlarmOf(name)
 		a.Unwanted = true
-		p.edit(s, func(r *ShardRecord) { r.RaiseAlarm(a) })
+		p.edit(s, func(r *state.ShardRecord) { r.RaiseAlarm(a) })
 	}
 	return p.change(), nil
 }

@@ -4,18 +4,13 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // Within f failures the writes behind a log's hole have never committed, but beyond f the same files may be their
 // only record. So they are kept. No recovery can go on from them, and a chain that has too few nodes without
 // their node has that move them to a file. The copy is then like any other, and the alarm is about the file.
 // Nodes register with their files, so a service that has forgotten that alarm raises it again.
-
-// Dismissal is an operator's word that a node's files up to an epoch need no alarm. The files stay.
-type Dismissal struct {
-	Node    cluster.NodeName `json:"node"`
-	Through cluster.Epoch    `json:"through"`
-}
 
 // setAside takes the next step towards that, for a shard that has a full copy and too few nodes.
 func (p *Planner) setAside(s *shard) {
@@ -34,15 +29,15 @@ func (p *Planner) setAside(s *shard) {
 	}
 	if !slices.Equal(orders, s.record.Config.SetAside) {
 		s.asideAt = p.now
-		p.edit(s, func(r *ShardRecord) { r.Config.SetAside = orders })
+		p.edit(s, func(r *state.ShardRecord) { r.Config.SetAside = orders })
 	}
 	// The first node to be let in may end the epoch, and with it the others' orders.
 	if len(done) < len(orders) && p.until(s, s.asideAt+p.patience()) {
 		return
 	}
 	for _, peer := range done {
-		p.edit(s, func(r *ShardRecord) {
-			r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a Alarm) bool { return a.Node == peer.Node })
+		p.edit(s, func(r *state.ShardRecord) {
+			r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a state.Alarm) bool { return a.Node == peer.Node })
 			forgetAside(r, peer.Node)
 			r.Aside = append(r.Aside, peer.Node)
 			passRun(r, peer)
@@ -65,32 +60,32 @@ func (p *Planner) noteFiles(n *node) {
 func (p *Planner) alarmForFiles(s *shard) {
 	for _, n := range slices.Concat(p.lookUp(s.record.Aside), s.filedBy) {
 		stands := func(file cluster.AsideFile) bool {
-			covers := func(d Dismissal) bool { return d.Node == n.Node && file.Epoch <= d.Through }
+			covers := func(d state.Dismissal) bool { return d.Node == n.Node && file.Epoch <= d.Through }
 			return file.Shard == s.id && !slices.ContainsFunc(s.record.Dismissed, covers)
 		}
 		switch alarmed := slices.Contains(s.record.Aside, n.Node); {
 		case alarmed && n.gone():
-			p.edit(s, func(r *ShardRecord) { forgetAside(r, n.Node) })
+			p.edit(s, func(r *state.ShardRecord) { forgetAside(r, n.Node) })
 		case !alarmed && !n.gone() && slices.ContainsFunc(n.AsideFiles, stands):
-			p.edit(s, func(r *ShardRecord) { r.Aside = append(slices.Clip(r.Aside), n.Node) })
+			p.edit(s, func(r *state.ShardRecord) { r.Aside = append(slices.Clip(r.Aside), n.Node) })
 		}
 	}
 }
 
-func dismissFiles(r *ShardRecord, name cluster.NodeName) {
+func dismissFiles(r *state.ShardRecord, name cluster.NodeName) {
 	forgetAside(r, name)
-	others := slices.DeleteFunc(slices.Clone(r.Dismissed), func(d Dismissal) bool { return d.Node == name })
-	r.Dismissed = append(others, Dismissal{Node: name, Through: r.Config.Epoch})
+	others := slices.DeleteFunc(slices.Clone(r.Dismissed), func(d state.Dismissal) bool { return d.Node == name })
+	r.Dismissed = append(others, state.Dismissal{Node: name, Through: r.Config.Epoch})
 }
 
 // forgetAside ends the alarm for a node's files.
-func forgetAside(r *ShardRecord, name cluster.NodeName) {
+func forgetAside(r *state.ShardRecord, name cluster.NodeName) {
 	r.Aside = slices.DeleteFunc(slices.Clone(r.Aside), func(other cluster.NodeName) bool { return other == name })
 }
 
 // strands reports whether all the writes of a copy that were left out are in its log, behind
 // a hole that begins where the history ended. It returns that end.
-func strands(rifts Rifts, h *cluster.Holdings) (cluster.Seq, bool) {
+func strands(rifts state.Rifts, h *cluster.Holdings) (cluster.Seq, bool) {
 	if h == nil {
 		return 0, false
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // The tail has every acknowledged write. The others have two more, and have both lost the first of those.
@@ -35,7 +36,7 @@ func TestTwoScarredLogsWithUncommittedWritesLeaveTheShardTakingWrites(t *testing
 }
 
 func TestOnlyLoggedWritesBehindAHoleAreStranded(t *testing.T) {
-	rifts := Rifts{{End: entry(1, 3), Until: 2}, {End: entry(2, 10), Until: 5}}
+	rifts := state.Rifts{{End: entry(1, 3), Until: 2}, {End: entry(2, 10), Until: 5}}
 	for name, c := range map[string]struct {
 		change   func(*cluster.Holdings)
 		stranded bool

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // ending is a history that can be assembled without a gap.
@@ -22,7 +23,7 @@ func (e ending) hasWritesOf(other ending) bool {
 		if slices.Index(other.table, at) < 1 {
 			return false
 		}
-		at = Previous(other.table, at)
+		at = state.Previous(other.table, at)
 	}
 	return true
 }
@@ -86,7 +87,7 @@ func (t *tally) orderAny(s *shard, suffices func(e ending, passesOver bool) bool
 
 // shortfall says why e may lack acknowledged writes, if the members that have not reported do not have more.
 // With excuses, those are members whose disks may yet return.
-func (t *tally) shortfall(r *ShardRecord, e ending, excuses bool) obstacle {
+func (t *tally) shortfall(r *state.ShardRecord, e ending, excuses bool) obstacle {
 	if len(t.disks) == 0 {
 		return noDisk
 	}
@@ -114,7 +115,7 @@ func (t *tally) shortfall(r *ShardRecord, e ending, excuses bool) obstacle {
 }
 
 // farthest returns the most that can be assembled from these pieces.
-func farthest(r *ShardRecord, sources []piece) ending {
+func farthest(r *state.ShardRecord, sources []piece) ending {
 	if len(sources) == 0 {
 		return ending{}
 	}
@@ -122,7 +123,7 @@ func farthest(r *ShardRecord, sources []piece) ending {
 }
 
 // endingsOf returns what can be assembled along each piece's table, the farthest first.
-func endingsOf(r *ShardRecord, sources []piece) (endings []ending) {
+func endingsOf(r *state.ShardRecord, sources []piece) (endings []ending) {
 	for _, c := range sources {
 		e := ending{end: reach(sources, c.Table, c.Last.Seq)}
 		e.table = slices.DeleteFunc(slices.Clone(c.Table), func(opening cluster.Position) bool { return opening.Seq > e.end.Seq })

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 func TestACopyWhoseDatabaseEndsRightBelowItsTableIsRecovered(t *testing.T) {
@@ -32,7 +33,7 @@ func TestARebuiltShardGoesOnWithoutAnOpeningThatOnlyADamagedCopyHas(t *testing.T
 	for last, end := range map[cluster.Seq]cluster.Position{33: entry(4, 43), 34: entry(5, 34)} {
 		w := newWorld(t, 3, 3, 1, Options{})
 		s := w.planner.shards[0]
-		s.record = &ShardRecord{Config: cluster.Config{Epoch: cluster.Binding{Generation: 1}.FirstEpoch(), Follows: 4}, Unsure: true, Rebuilt: true}
+		s.record = &state.ShardRecord{Config: cluster.Config{Epoch: cluster.Binding{Generation: 1}.FirstEpoch(), Follows: 4}, Unsure: true, Rebuilt: true}
 		sound := s.pieceOf(s.members[0], &cluster.Holdings{
 			Table: cluster.EpochTable{entry(4, 1)}, Database: entry(4, 32), Log: []cluster.Span{{First: 33, Last: 43}}, Last: entry(4, 43),
 		})

@@ -6,14 +6,12 @@ import (
 	"fmt"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // A service whose members have all lost their folders, or have all gone back to
 // older ones, looks sound to itself. Only the nodes know better. This file has
 // the checks that each registration passes, and rebuild.go the way out.
-
-// ErrBehind refuses everything but a rebuild, once a node has known more than the service.
-var ErrBehind = errors.New("the membership service is older than the nodes' folders, and orders nothing until an operator runs `catena rebuild-membership`")
 
 // ErrRemoved refuses the folder of a node that an operator has removed. It follows the node's name.
 var ErrRemoved = errors.New("was removed from the cluster: it can join again only with an empty folder")
@@ -26,7 +24,7 @@ func (p *Planner) admit(r *cluster.Registration) error {
 		p.behind = surpassedBy(p.state, r)
 	}
 	foreign := theirs.Cluster != "" && theirs.Cluster != ours.Cluster
-	record := cmp.Or(p.state.Node(r.Node), &NodeRecord{})
+	record := cmp.Or(p.state.Node(r.Node), &state.NodeRecord{})
 	switch {
 	case r.Removed:
 		// In a rebuild it would be counted for a node that is missing.
@@ -52,7 +50,7 @@ func (p *Planner) admit(r *cluster.Registration) error {
 }
 
 // surpassedBy says what r knows that cannot have come from this state, if anything.
-func surpassedBy(s *State, r *cluster.Registration) string {
+func surpassedBy(s *state.State, r *cluster.Registration) string {
 	switch ours, theirs := s.Binding(), r.Binding; {
 	case theirs.Generation > ours.Generation:
 		return fmt.Sprintf("node %s has generation %d, and the service only %d", r.Node, theirs.Generation, ours.Generation)
@@ -87,12 +85,12 @@ func surpassedBy(s *State, r *cluster.Registration) string {
 const epochScatter = 1_000_000
 
 // Begin returns a leader's first change, which may change nothing. To the members that follow, it shows that any restart is on record.
-func (p *Planner) Begin() *Change {
+func (p *Planner) Begin() *state.Change {
 	p.sync()
 	return p.firstChange()
 }
 
-func (p *Planner) firstChange() *Change {
+func (p *Planner) firstChange() *state.Change {
 	// A change with no clock would raise the map's version.
 	p.clock, p.clockDue = max(p.clock, 1), true
 	return p.change()
@@ -101,8 +99,8 @@ func (p *Planner) firstChange() *Change {
 // halt returns the change that records the service as behind, and its forks, unless that has been
 // made. Only a true leader can commit it, so one that has merely been deposed, and
 // is behind for that reason, does no harm.
-func (p *Planner) halt() *Change {
-	c := &Change{Format: Format, Base: p.state.Version(), Forked: p.dueForks()}
+func (p *Planner) halt() *state.Change {
+	c := &state.Change{Format: state.Format, Base: p.state.Version(), Forked: p.dueForks()}
 	if !p.state.Behind() {
 		c.Behind = p.behind
 	} else if c.Forked == nil {
@@ -114,7 +112,7 @@ func (p *Planner) halt() *Change {
 // Halted returns ErrBehind if the service orders nothing.
 func (p *Planner) Halted() error {
 	if p.behind != "" {
-		return ErrBehind
+		return state.ErrBehind
 	}
 	return nil
 }

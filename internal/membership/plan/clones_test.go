@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // outlivedByClone has a clone turned away. Then the original ends, the leader changes, and the clone starts again.
@@ -57,8 +58,8 @@ func TestADiscardEndsAClonesAlarmOnceTheMemberIsBack(t *testing.T) {
 	w := newWorld(t, 3, 3, 1, Options{})
 	p, original := w.planner, w.chain(0)[2]
 	s := p.shards[0]
-	p.edit(s, func(r *ShardRecord) {
-		r.RaiseAlarm(Alarm{Peer: cluster.Peer{Node: original.Node, Run: original.Run + 100}, Unwanted: true})
+	p.edit(s, func(r *state.ShardRecord) {
+		r.RaiseAlarm(state.Alarm{Peer: cluster.Peer{Node: original.Node, Run: original.Run + 100}, Unwanted: true})
 	})
 	w.report(original, cluster.Report{Epoch: w.config(0).Epoch, Holdings: &cluster.Holdings{}})
 	p.noteAlarms(s)

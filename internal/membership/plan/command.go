@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // DeclareDestroyed records an operator's word that a node's disk is gone for
 // good. Its shards are rebuilt without a grace period, and no recovery waits for it.
-func (p *Planner) DeclareDestroyed(name cluster.NodeName) (*Change, error) {
-	return p.editNode(name, func(n *node, r *NodeRecord) error {
+func (p *Planner) DeclareDestroyed(name cluster.NodeName) (*state.Change, error) {
+	return p.editNode(name, func(n *node, r *state.NodeRecord) error {
 		if !n.health.State.Down() && !n.gone() {
 			return fmt.Errorf("node %q is not down: stop it, and wait until the status shows that", name)
 		}
@@ -20,8 +21,8 @@ func (p *Planner) DeclareDestroyed(name cluster.NodeName) (*Change, error) {
 }
 
 // Drain moves all of a node's shards elsewhere, and gives it no new ones.
-func (p *Planner) Drain(name cluster.NodeName) (*Change, error) {
-	return p.editNode(name, func(n *node, r *NodeRecord) error {
+func (p *Planner) Drain(name cluster.NodeName) (*state.Change, error) {
+	return p.editNode(name, func(n *node, r *state.NodeRecord) error {
 		left := slices.DeleteFunc(slices.Clone(p.ring), func(o *node) bool { return o == n || !o.stays() })
 		if len(left) < p.settings.Replicas {
 			return fmt.Errorf("draining node %q would leave %d nodes for chains of %d: add a node first", name, len(left), p.settings.Replicas)
@@ -36,16 +37,16 @@ func (p *Planner) Drain(name cluster.NodeName) (*Change, error) {
 }
 
 // Undrain lets a node have its share again.
-func (p *Planner) Undrain(name cluster.NodeName) (*Change, error) {
-	return p.editNode(name, func(_ *node, r *NodeRecord) error {
+func (p *Planner) Undrain(name cluster.NodeName) (*state.Change, error) {
+	return p.editNode(name, func(_ *node, r *state.NodeRecord) error {
 		r.Draining = false
 		return nil
 	})
 }
 
 // Remove retires a node that no shard needs any more.
-func (p *Planner) Remove(name cluster.NodeName) (*Change, error) {
-	return p.editNode(name, func(n *node, r *NodeRecord) error {
+func (p *Planner) Remove(name cluster.NodeName) (*state.Change, error) {
+	return p.editNode(name, func(n *node, r *state.NodeRecord) error {
 		needs := len(p.needing(n))
 		switch {
 		case n.gone():
@@ -64,9 +65,9 @@ func (p *Planner) Remove(name cluster.NodeName) (*Change, error) {
 }
 
 // remains is the record of a name whose nodes were all removed, after these runs.
-func remains(name cluster.NodeName, runs []cluster.RunID) NodeRecord {
+func remains(name cluster.NodeName, runs []cluster.RunID) state.NodeRecord {
 	last := len(runs) - 1
-	r := NodeRecord{Node: cluster.Node{Name: name, Run: runs[last], State: cluster.NodeDown}}
+	r := state.NodeRecord{Node: cluster.Node{Name: name, Run: runs[last], State: cluster.NodeDown}}
 	r.Follow(runs[:last])
 	r.Removed = true
 	return r
@@ -92,7 +93,7 @@ func (p *Planner) listed(name cluster.NodeName) *node {
 	return nil
 }
 
-func (p *Planner) editNode(name cluster.NodeName, edit func(*node, *NodeRecord) error) (*Change, error) {
+func (p *Planner) editNode(name cluster.NodeName, edit func(*node, *state.NodeRecord) error) (*state.Change, error) {
 	p.sync()
 	n := p.listed(name)
 	if n == nil {
@@ -102,5 +103,5 @@ func (p *Planner) editNode(name cluster.NodeName, edit func(*node, *NodeRecord) 
 	if err := edit(n, &record); err != nil {
 		return nil, err
 	}
-	return &Change{Format: Format, Base: p.synced, Nodes: []*NodeRecord{&record}}, nil
+	return &state.Change{Format: state.Format, Base: p.synced, Nodes: []*state.NodeRecord{&record}}, nil
 }

@@ -4,11 +4,12 @@ import (
 	"testing"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 func TestARebuildLearnsOfAddedShardsFromANodeWithNoCopy(t *testing.T) {
 	settings := cluster.Settings{Shards: 2, Replicas: 1, MinCopies: 1}
-	p := NewPlanner(NewState("new", settings), Options{}, 0)
+	p := NewPlanner(state.NewState("new", settings), Options{}, 0)
 	idle := survivor("a", cluster.Binding{Cluster: "old", Settings: settings}, 0)
 	idle.Count = 3
 	_ = p.Register(0, idle)

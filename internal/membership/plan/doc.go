@@ -4,11 +4,10 @@
 // goroutine, clock or I/O, and no result depends on the order of a map. Nothing
 // in it is safe for concurrent use.
 //
-// State is what Raft replicates. A Planner is one leader's view of the nodes;
+// Package state has what Raft replicates. A Planner is one leader's view of the nodes;
 // it turns events into Changes, and learns their fate by reading the State.
 //
 // Invariants:
-//   - A Change applies only to the version of the State that it was made from.
 //   - A full member was full in the epoch before, or claimed under that epoch
 //     and its run ID to have caught up, or assembled the shard under a seal, or
 //     belongs to a shard that has never been open.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // dropCopies orders the nodes outside a whole and healthy chain to erase their
@@ -32,7 +33,7 @@ func (p *Planner) dropCopies(s *shard) {
 	}
 	slices.SortFunc(drop, func(a, b cluster.Peer) int { return cmp.Compare(a.Node, b.Node) })
 	if !slices.Equal(drop, r.Config.Drop) || !slices.Equal(former, r.Former) {
-		p.edit(s, func(r *ShardRecord) { r.Config.Drop, r.Former = drop, former })
+		p.edit(s, func(r *state.ShardRecord) { r.Config.Drop, r.Former = drop, former })
 	}
 }
 
@@ -41,7 +42,7 @@ func (p *Planner) keepCopies(s *shard) {
 	if len(s.record.Config.Drop) == 0 {
 		return
 	}
-	p.edit(s, func(r *ShardRecord) {
+	p.edit(s, func(r *state.ShardRecord) {
 		for _, peer := range r.Config.Drop {
 			rememberCopy(r, peer)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // volume is a snapshot of a machine's disk, with its copy of shard 0.
@@ -122,7 +123,7 @@ func TestTheProofOfALossOutlastsItsNodeAndTheLeader(t *testing.T) {
 }
 
 // keepUnderAlarm has a recovery go on without a head that has a write in flight, and returns that head.
-func (w *world) keepUnderAlarm(goOn func(*Planner, cluster.NodeName) (*Change, error)) *machine {
+func (w *world) keepUnderAlarm(goOn func(*Planner, cluster.NodeName) (*state.Change, error)) *machine {
 	chain := w.chain(0)
 	head := chain[0]
 	w.kill(chain...)
@@ -354,7 +355,7 @@ func TestARestartedServiceStepsAsideIfOnlySomeMembersHaveRestarted(t *testing.T)
 // An epoch that never opened leaves its opening entry on the history, and a database may stop just there.
 func TestAStepAsideLeavesNoOpeningOfTheHistoryInItsRift(t *testing.T) {
 	chain := []cluster.Member{{Peer: cluster.Peer{Node: "a", Run: 77}, Role: cluster.Full}}
-	r := &ShardRecord{Config: cluster.Config{Epoch: 5, Follows: 4, Members: chain}, Unconfirmed: true}
+	r := &state.ShardRecord{Config: cluster.Config{Epoch: 5, Follows: 4, Members: chain}, Unconfirmed: true}
 	if rifts := nextEpoch(r, chain).Rifts; rifts.Around(entry(5, 30)) != nil || rifts.Around(entry(6, 31)) == nil {
 		t.Errorf("after epoch 5 the rifts are %v", rifts)
 	}

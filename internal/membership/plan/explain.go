@@ -10,6 +10,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/membership/detect"
+	"example.com/catena/internal/membership/state"
 )
 
 // Explanation says how a shard is doing.
@@ -41,7 +42,7 @@ type Explanation struct {
 
 // NodeInfo says how a node is doing.
 type NodeInfo struct {
-	NodeRecord
+	state.NodeRecord
 	// Replicas counts the chains that the node is in.
 	Replicas int `json:"replicas"`
 	// NeededBy counts the shards that keep it from being removed, sealed ones included.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // A verdict on a node's copy holds only for the run that showed it. The next may start on another volume, or on
@@ -78,7 +79,7 @@ func (p *Planner) doubtFolders(s *shard) {
 		}
 	}
 	if len(doubted) > 0 {
-		p.edit(s, func(r *ShardRecord) { r.MakeLate(doubted...) })
+		p.edit(s, func(r *state.ShardRecord) { r.MakeLate(doubted...) })
 	}
 }
 

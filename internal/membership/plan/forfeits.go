@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // forfeits returns the ranges that a survey has taken from the shard, apart from those that an operator has dismissed.
@@ -41,7 +42,7 @@ func (p *Planner) dismissForfeits(n *node, id cluster.ShardID) bool {
 	}
 	forfeits := p.shards[id].forfeits()
 	for _, o := range forfeits {
-		p.edit(p.shards[id], func(r *ShardRecord) { r.ForfeitsSeen = max(r.ForfeitsSeen, o.Since) })
+		p.edit(p.shards[id], func(r *state.ShardRecord) { r.ForfeitsSeen = max(r.ForfeitsSeen, o.Since) })
 	}
 	return len(forfeits) > 0
 }

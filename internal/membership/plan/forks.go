@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // A shard that is resumed from folders may be on older copies, along with the service. The nodes that were away then may
@@ -16,14 +17,14 @@ import (
 type Fork struct{ Shards []cluster.ShardID }
 
 func (Fork) Error() string {
-	return ErrBehind.Error() + ". Until then the shards that it may have recovered from older folders serve no call"
+	return state.ErrBehind.Error() + ". Until then the shards that it may have recovered from older folders serve no call"
 }
 
-func (Fork) Unwrap() error { return ErrBehind }
+func (Fork) Unwrap() error { return state.ErrBehind }
 
 // noteResumed records that no running member has vouched for the history of s, and which nodes have had no say.
 func (p *Planner) noteResumed(s *shard) {
-	p.edit(s, func(r *ShardRecord) { r.Resumed = p.synced })
+	p.edit(s, func(r *state.ShardRecord) { r.Resumed = p.synced })
 	if p.resumed == p.synced {
 		return
 	}
@@ -37,12 +38,12 @@ func (p *Planner) noteResumed(s *shard) {
 }
 
 // missedBy returns the NodeRecord.Missed of a node. One that the service has never heard of has missed everything.
-func missedBy(s *State, name cluster.NodeName) cluster.MapVersion {
-	return cmp.Or(s.Node(name), &NodeRecord{Missed: 1}).Missed
+func missedBy(s *state.State, name cluster.NodeName) cluster.MapVersion {
+	return cmp.Or(s.Node(name), &state.NodeRecord{Missed: 1}).Missed
 }
 
 // resumedWithout takes a NodeRecord.Missed.
-func resumedWithout(r *ShardRecord, missed cluster.MapVersion) bool {
+func resumedWithout(r *state.ShardRecord, missed cluster.MapVersion) bool {
 	return missed > 0 && r.Resumed >= missed
 }
 
@@ -52,7 +53,7 @@ func (p *Planner) refuseBehind(r *cluster.Registration) error {
 		// A run that this leader or an earlier one has admitted is of this history, whatever map a peer has given it since.
 		followed := p.registered(r.Peer) != nil || r.Firsthand != nil && disowns(p.state, r.Firsthand) == ""
 		if p.noteForks(r); !followed {
-			return ErrBehind
+			return state.ErrBehind
 		}
 	}
 	// Only what has committed counts, since this leader may merely have been deposed.
@@ -63,7 +64,7 @@ func (p *Planner) refuseBehind(r *cluster.Registration) error {
 		}
 	}
 	if len(fork.Shards) == 0 {
-		return ErrBehind
+		return state.ErrBehind
 	}
 	return fork
 }
@@ -113,18 +114,18 @@ func (p *Planner) dueForks() (all []cluster.ShardID) {
 }
 
 // sharedWith reports whether the map has an epoch that this service has opened since the shard's last rift.
-func sharedWith(s *State, f *cluster.Firsthand, record *ShardRecord) bool {
+func sharedWith(s *state.State, f *cluster.Firsthand, record *state.ShardRecord) bool {
 	id := record.Config.Shard
 	ours, _ := s.Past(id).Find(f.Of(id))
 	return ours != nil && ours.Opened && ours.Epoch >= record.Rifts.Until()
 }
 
-func neverOpened(s *State, id cluster.ShardID, e cluster.Epoch) bool {
+func neverOpened(s *state.State, id cluster.ShardID, e cluster.Epoch) bool {
 	return s.Past(id).Contradicted(cluster.Memo{Opened: e}) != 0
 }
 
 // disowns says what the map has that this service never gave out, if anything.
-func disowns(s *State, f *cluster.Firsthand) string {
+func disowns(s *state.State, f *cluster.Firsthand) string {
 	switch {
 	case f == nil:
 		return ""

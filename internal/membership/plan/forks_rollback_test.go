@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // saveFolders copies the folders of the service and of all machines, in a world of one shard. The function
 // that it returns starts them on those copies and resumes the shard, while the machines added since hang.
 func (w *world) saveFolders() (goBack func()) {
-	state, err := json.Marshal(w.state)
+	current, err := json.Marshal(w.state)
 	w.want(err == nil, "the state cannot be saved: %v", err)
 	committed, table := w.committed[0], w.tables[0]
 	var volumes []volume
@@ -23,8 +24,8 @@ func (w *world) saveFolders() (goBack func()) {
 	return func() {
 		w.kill(w.machines[:len(volumes)]...)
 		w.isolate(w.machines[len(volumes):]...)
-		w.state, w.committed[0], w.tables[0] = new(State), committed, table
-		w.want(json.Unmarshal(state, w.state) == nil, "the saved state cannot be read")
+		w.state, w.committed[0], w.tables[0] = new(state.State), committed, table
+		w.want(json.Unmarshal(current, w.state) == nil, "the saved state cannot be read")
 		w.elect()
 		w.commit(w.planner.Restarted(), nil)
 		for i, v := range volumes {
@@ -75,7 +76,7 @@ func TestARebuildDoesNotChooseTheChainThatTheHaltHasClosed(t *testing.T) {
 	// The model writes to an open chain in every step, so none is taken until the rebuild.
 	for _, m := range moved {
 		m.isolated = false
-		w.want(errors.Is(w.planner.Register(w.now, m.Registration), ErrBehind), "%s is let in", m.Node)
+		w.want(errors.Is(w.planner.Register(w.now, m.Registration), state.ErrBehind), "%s is let in", m.Node)
 	}
 	w.commit(w.planner.Plan(w.now), nil)
 	for _, m := range w.machines {
@@ -112,7 +113,7 @@ func TestAHaltClosesAResumedChainWhoseMapTheWitnessHasFromAPeer(t *testing.T) {
 			w.want(m.Version > witness.Since, "a node with version %d takes no map of version %d", witness.Since, m.Version)
 			witness.Since, witness.Recalled = m.Version, m.Recall()
 		}
-		w.want(errors.Is(w.planner.Register(w.now, witness), ErrBehind), "the witness is let in")
+		w.want(errors.Is(w.planner.Register(w.now, witness), state.ErrBehind), "the witness is let in")
 		w.commit(w.planner.Plan(w.now), nil)
 		return w.closes(w.chain(0)[0])
 	}

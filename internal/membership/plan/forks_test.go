@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 func TestAHaltClosesOnlyTheChainsThatWereResumedWithoutItsWitness(t *testing.T) {
@@ -47,7 +48,7 @@ func TestAHaltClosesOnlyTheChainsThatWereResumedWithoutItsWitness(t *testing.T) 
 			member.Binding, member.Memos = w.state.Binding(), []cluster.Memo{memo}
 			closed := func(r cluster.Registration) bool {
 				err := w.planner.Register(w.now, r)
-				w.want(errors.Is(err, ErrBehind), "%s is told %v", r.Node, err)
+				w.want(errors.Is(err, state.ErrBehind), "%s is told %v", r.Node, err)
 				fork, _ := errors.AsType[Fork](err)
 				return slices.Contains(fork.Shards, 0)
 			}

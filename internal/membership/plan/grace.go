@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // A grace period must outlast the leader that began it, and the members' clocks need not agree. So it
@@ -14,39 +14,24 @@ import (
 // LedFor says for how long this leadership has really lasted, where the caller's clock leaves some of that out.
 func (p *Planner) LedFor(d time.Duration) { p.clock = max(p.clock, p.ledFrom+d) }
 
-// Absence says since when a home node has not been a full member, on the service's clock. Only a
-// promotion ends it, and not that of a node which keeps failing, so flapping does not restart the grace period.
-type Absence struct {
-	Node  cluster.NodeName `json:"node"`
-	Since time.Duration    `json:"since_ns"`
-}
-
-// AbsenceOf returns a home node's absence, and whether its grace period has begun.
-func (r *ShardRecord) AbsenceOf(name cluster.NodeName) (Absence, bool) {
-	if i := slices.IndexFunc(r.Away, func(a Absence) bool { return a.Node == name }); i >= 0 {
-		return r.Away[i], true
-	}
-	return Absence{}, false
-}
-
 // noteAbsences follows the other decisions about s, so that it adds no Change to a failover.
 func (p *Planner) noteAbsences(s *shard) {
 	members := s.record.Config.Members
 	if len(members) == 0 {
 		return
 	}
-	var away []Absence
+	var away []state.Absence
 	for _, n := range s.home {
 		a, known := s.record.AbsenceOf(n.Node)
 		if !known {
-			a = Absence{n.Node, p.clock}
+			a = state.Absence{Node: n.Node, Since: p.clock}
 		}
 		if !isFull(members, n.Node) || known && p.detector.Chronic(n.health) {
 			away = append(away, a)
 		}
 	}
 	if !slices.Equal(away, s.record.Away) {
-		p.edit(s, func(r *ShardRecord) { r.Away = away })
+		p.edit(s, func(r *state.ShardRecord) { r.Away = away })
 	}
 }
 
@@ -117,9 +102,4 @@ func (s *spell) note(now time.Duration, troubled bool) {
 
 func (s *spell) hasLasted(now, d time.Duration) bool {
 	return !s.over && (!s.timed || now-s.since >= d)
-}
-
-// OnlyClock reports whether c leaves the map, and so its version, as they are.
-func (c *Change) OnlyClock() bool {
-	return c.Clock > 0 && len(c.Nodes)+len(c.Shards) == 0 && c.Behind == "" && c.Rebuild == nil && c.Levels.Pinned == 0
 }

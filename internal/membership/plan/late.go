@@ -4,25 +4,14 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // A node is late while its copy may have writes that lie in a rift. It joins no chain of the shard and keeps
 // the copy, until its holdings show that it has none. If it has, it stays late under an alarm.
 
-// IsLate reports whether the node's copy must be checked before it joins a chain.
-func (r *ShardRecord) IsLate(name cluster.NodeName) bool { return slices.Contains(r.Config.Late, name) }
-
-// MakeLate has the nodes' copies checked before they join a chain.
-func (r *ShardRecord) MakeLate(names ...cluster.NodeName) {
-	for _, name := range names {
-		if !r.IsLate(name) {
-			r.Config.Late = append(slices.Clip(r.Config.Late), name)
-		}
-	}
-}
-
 // passRun lets in the copy that this run has shown.
-func passRun(r *ShardRecord, peer cluster.Peer) {
+func passRun(r *state.ShardRecord, peer cluster.Peer) {
 	r.Config.Late = slices.DeleteFunc(slices.Clone(r.Config.Late), func(name cluster.NodeName) bool { return name == peer.Node })
 	if len(r.Rifts) > 0 {
 		r.Passed = append(slices.DeleteFunc(slices.Clone(r.Passed), func(old cluster.Peer) bool { return old.Node == peer.Node }), peer)
@@ -35,7 +24,7 @@ func (p *Planner) checkLate(s *shard) {
 	choosing := s.record.Config.Recovery != nil && s.record.Config.Recovery.Assembly == nil
 	for _, n := range p.lookUp(s.record.Config.Late) {
 		if n.removed() {
-			p.edit(s, func(r *ShardRecord) { passRun(r, n.Peer) })
+			p.edit(s, func(r *state.ShardRecord) { passRun(r, n.Peer) })
 		}
 		holdings := s.claim(n, n.Peer).Holdings
 		if holdings == nil || n.gone() || choosing {
@@ -44,10 +33,10 @@ func (p *Planner) checkLate(s *shard) {
 		alarm := s.record.AlarmOf(n.Node)
 		switch write, rift := s.record.Rifts.LeftOut(holdings); {
 		case rift == nil && alarm == nil:
-			p.edit(s, func(r *ShardRecord) { passRun(r, n.Peer) })
+			p.edit(s, func(r *state.ShardRecord) { passRun(r, n.Peer) })
 		case rift == nil || alarm != nil && alarm.Write == write:
 		case !s.missedByAssembly(n, write):
-			p.edit(s, func(r *ShardRecord) { r.RaiseAlarm(leftOutAlarm(n.Peer, write, rift)) })
+			p.edit(s, func(r *state.ShardRecord) { r.RaiseAlarm(leftOutAlarm(n.Peer, write, rift)) })
 		case n.usable():
 			p.seal(s)
 			return

@@ -6,13 +6,16 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // forcingOrders are the ways in which an operator has shard 0 go on without an absent node.
-var forcingOrders = map[string]func(*Planner, cluster.NodeName) (*Change, error){
-	"recover --without": func(p *Planner, n cluster.NodeName) (*Change, error) { return p.RecoverWithout([]string{string(n)}) },
-	"destroyed":         (*Planner).DeclareDestroyed,
-	"accept-loss":       func(p *Planner, _ cluster.NodeName) (*Change, error) { return p.AcceptLoss(0) },
+var forcingOrders = map[string]func(*Planner, cluster.NodeName) (*state.Change, error){
+	"recover --without": func(p *Planner, n cluster.NodeName) (*state.Change, error) {
+		return p.RecoverWithout([]string{string(n)})
+	},
+	"destroyed":   (*Planner).DeclareDestroyed,
+	"accept-loss": func(p *Planner, _ cluster.NodeName) (*state.Change, error) { return p.AcceptLoss(0) },
 }
 
 // A node leaves its chain with writes that the others then lose, since their folders come back as older copies.
@@ -232,10 +235,10 @@ func TestASealAsksEveryNodeThatKeepsACopy(t *testing.T) {
 	recovery := w.config(0).Recovery
 	keeper := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return !slices.Contains(recovery.Asked, m.Node) })]
 	s := w.planner.shards[0]
-	w.planner.edit(s, func(r *ShardRecord) {
+	w.planner.edit(s, func(r *state.ShardRecord) {
 		r.Config.Recovery = &cluster.Recovery{Asked: append(slices.Clip(recovery.Asked), keeper.Node)}
 		assign(r, recovery.Assembly, &tally{forced: true})
-		r.Alarms = []Alarm{{Peer: keeper.Peer}}
+		r.Alarms = []state.Alarm{{Peer: keeper.Peer}}
 	})
 	for range 2 {
 		w.planner.seal(s)

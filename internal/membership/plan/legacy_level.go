@@ -7,6 +7,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/membership/state"
 )
 
 // A state that an old release has left may be below release.Lowest. The planner then changes nothing but its level.
@@ -36,7 +37,7 @@ func (p *Planner) refuseOldProgram(r *cluster.Registration) error {
 }
 
 // raiseToLowest takes the two steps of any upgrade. It does not wait for ever for a silent node, whose chains cannot change before the second.
-func (p *Planner) raiseToLowest() *Change {
+func (p *Planner) raiseToLowest() *state.Change {
 	l := p.Laggards(release.Lowest)
 	if len(l.Older)+len(l.Unheard) > 0 && p.clock-max(p.ledFrom, p.oldProgramAt) < awayAfter {
 		return nil
@@ -44,7 +45,7 @@ func (p *Planner) raiseToLowest() *Change {
 	if len(l.Storing) > 0 || !slices.ContainsFunc(p.ring, func(n *node) bool { return n.session > 0 }) {
 		return nil
 	}
-	c := &Change{Base: p.synced}
+	c := &state.Change{Base: p.synced}
 	if p.state.Levels().Pinned < release.Lowest {
 		c.RaiseLevels(release.Levels{Pinned: release.Lowest})
 	} else {

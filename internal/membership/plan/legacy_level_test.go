@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/membership/state"
 )
 
 // oldWorld returns a cluster that an old release has left at that level, with only its service started again.
@@ -24,8 +25,8 @@ func oldWorld(t *testing.T, level release.Level) *world {
 
 func (w *world) wantNoChainChangedBeforeTheRaise() {
 	w.t.Helper()
-	raised := slices.IndexFunc(w.changes, func(c *Change) bool { return c.Levels.InForce == release.Lowest })
-	if raised < 0 || slices.ContainsFunc(w.changes[:raised+1], func(c *Change) bool { return len(c.Shards) > 0 }) {
+	raised := slices.IndexFunc(w.changes, func(c *state.Change) bool { return c.Levels.InForce == release.Lowest })
+	if raised < 0 || slices.ContainsFunc(w.changes[:raised+1], func(c *state.Change) bool { return len(c.Shards) > 0 }) {
 		w.t.Fatalf("change %d of %d raises the level, and no chain may change up to it", raised, len(w.changes))
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/membership/state"
 )
 
 // A level rises in two changes. The first pins it, and from then on no program that does not know it has a session.
@@ -45,7 +46,7 @@ func (p *Planner) Laggards(level release.Level) (l Laggards) {
 }
 
 // Upgrade pins a level, which Plan then puts in force. The caller has seen that all members of the service know it.
-func (p *Planner) Upgrade(level release.Level) (*Change, error) {
+func (p *Planner) Upgrade(level release.Level) (*state.Change, error) {
 	p.sync()
 	switch l := p.Laggards(level); {
 	case level <= p.state.Levels().Pinned:
@@ -55,15 +56,9 @@ func (p *Planner) Upgrade(level release.Level) (*Change, error) {
 	case len(l.Unheard) > 0:
 		return nil, fmt.Errorf("the service has not heard which program these nodes run: %s", joinNames(l.Unheard))
 	}
-	c := &Change{Base: p.synced}
+	c := &state.Change{Base: p.synced}
 	c.RaiseLevels(release.Levels{Pinned: level})
 	return c, nil
-}
-
-// RaiseLevels has the change raise the levels to l, and gives it a format at which any member that does not know the level stops.
-func (c *Change) RaiseLevels(l release.Levels) {
-	c.Levels = c.Levels.Join(l)
-	c.Format = formatAt(c.Levels.Pinned)
 }
 
 // dueLevels returns the levels that the state should have after the next change.

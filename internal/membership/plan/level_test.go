@@ -10,6 +10,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/membership/state"
 )
 
 // worldKnowing returns a whole cluster whose nodes began with programs of these levels.
@@ -60,7 +61,7 @@ func TestAnUpgradeWaitsForEveryProgramAndThenForEveryChainsDisks(t *testing.T) {
 	w.wantNoUpgrade("has not heard")
 	w.run(time.Second)
 	w.wantLevels(2, 2)
-	if i := slices.IndexFunc(w.changes, func(c *Change) bool { return c.Format > 4 }); i >= 0 {
+	if i := slices.IndexFunc(w.changes, func(c *state.Change) bool { return c.Format > 4 }); i >= 0 {
 		t.Fatalf("a change at level 2 has format %d", w.changes[i].Format)
 	}
 
@@ -147,7 +148,7 @@ func TestAServiceThatHasForgottenAnUpgradeTakesItFromAFolder(t *testing.T) {
 func TestARebuildPinsTheHighestLevelInAnyFolderAndAtLeastTheLowest(t *testing.T) {
 	old := cluster.Binding{Cluster: "old", Settings: cluster.Settings{Shards: 1, Replicas: 3, MinCopies: 2}}
 	for _, highest := range []release.Levels{{}, {Pinned: 1}, release.At(1), {Pinned: 3, InForce: 2}, release.At(3)} {
-		state := NewState("new", old.Settings)
+		state := state.NewState("new", old.Settings)
 		p := NewPlanner(state, Options{FirstLevel: release.Highest}, 0)
 		for _, name := range []cluster.NodeName{"a", "b", "c"} {
 			r := survivor(name, old, 1)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 func entry(epoch cluster.Epoch, seq cluster.Seq) cluster.Position {
@@ -11,11 +12,11 @@ func entry(epoch cluster.Epoch, seq cluster.Seq) cluster.Position {
 }
 
 // riftsOf returns those of a history that is known only by its table.
-func riftsOf(table cluster.EpochTable, end cluster.Position, until cluster.Epoch) Rifts {
-	return RiftsIn(table).After(table, end, until)
+func riftsOf(table cluster.EpochTable, end cluster.Position, until cluster.Epoch) state.Rifts {
+	return state.RiftsIn(table).After(table, end, until)
 }
 
-func lose(rifts Rifts, last cluster.Position, table ...cluster.Position) bool {
+func lose(rifts state.Rifts, last cluster.Position, table ...cluster.Position) bool {
 	_, rift := rifts.LeftOut(&cluster.Holdings{Table: table, Database: last, Last: last})
 	return rift != nil
 }
@@ -28,7 +29,7 @@ func TestADatabaseBelowATrimmedTableCountsAsWrites(t *testing.T) {
 
 // The second recovery goes on from disks of another history, whose table was trimmed above the place where the two part.
 func TestALateNodeIsCheckedAgainstAHistoryWithATrimmedTable(t *testing.T) {
-	first := Rifts{{End: entry(3, 0), Until: 10}, {End: entry(10, 20), Until: 13}}
+	first := state.Rifts{{End: entry(3, 0), Until: 10}, {End: entry(10, 20), Until: 13}}
 	for name, c := range map[string]struct {
 		opening cluster.Position
 		lost    bool
@@ -58,7 +59,7 @@ func TestAWriteAtTheStartOfATableIsNoOpening(t *testing.T) {
 
 func TestACopyIsJudgedByEveryRecoveryOfTheHistory(t *testing.T) {
 	before, between := cluster.EpochTable{entry(1, 1)}, cluster.EpochTable{entry(1, 1), entry(3, 10)}
-	rifts := Rifts{}.After(before, entry(1, 9), 3).After(between[1:], entry(3, 19), 6)
+	rifts := state.Rifts{}.After(before, entry(1, 9), 3).After(between[1:], entry(3, 19), 6)
 	for _, c := range []struct {
 		table cluster.EpochTable
 		last  cluster.Seq
@@ -72,7 +73,7 @@ func TestACopyIsJudgedByEveryRecoveryOfTheHistory(t *testing.T) {
 
 func TestARecoveryThatReturnsToAnEarlierHistoryGivesUpTheLater(t *testing.T) {
 	first, second := cluster.EpochTable{entry(1, 1)}, cluster.EpochTable{entry(1, 1), entry(3, 10)}
-	rifts := Rifts{}.After(first, entry(1, 9), 3).After(first, entry(1, 15), 6)
+	rifts := state.Rifts{}.After(first, entry(1, 9), 3).After(first, entry(1, 15), 6)
 	if lose(rifts, entry(1, 15), first...) || !lose(rifts, entry(3, 12), second...) {
 		t.Errorf("back in the first history the rifts are %+v", rifts)
 	}
@@ -83,18 +84,18 @@ func TestARecoveryThatReturnsToAnEarlierHistoryGivesUpTheLater(t *testing.T) {
 }
 
 func TestTheOldestRiftsBecomeAVagueOne(t *testing.T) {
-	var rifts Rifts
-	for i := range cluster.Epoch(3 * MaxRifts) {
+	var rifts state.Rifts
+	for i := range cluster.Epoch(3 * state.MaxRifts) {
 		rifts = rifts.After(nil, entry(2*i+1, cluster.Seq(10*i+5)), 2*i+3)
 	}
-	if rift := rifts.Around(entry(1, 6)); len(rifts) != MaxRifts || rift == nil || !rift.Vague || rifts.Around(entry(1, 5)) != nil {
+	if rift := rifts.Around(entry(1, 6)); len(rifts) != state.MaxRifts || rift == nil || !rift.Vague || rifts.Around(entry(1, 5)) != nil {
 		t.Errorf("the rifts are %+v", rifts)
 	}
 }
 
 // Epoch 22 dropped the entry 21.71 and never opened. Epoch 24 took the entry up, and all its members but one are lost.
 func TestTheOpeningOfAnEpochThatMayNotHaveOpenedHidesNoWrite(t *testing.T) {
-	r := ShardRecord{Config: cluster.Config{Epoch: 26, Follows: 24}}
+	r := state.ShardRecord{Config: cluster.Config{Epoch: 26, Follows: 24}}
 	followEnding(&r, ending{table: cluster.EpochTable{entry(21, 1), entry(22, 71)}, end: entry(22, 71)}, &tally{forced: true})
 	if table := (cluster.EpochTable{entry(21, 1), entry(24, 72)}); !lose(r.Rifts, entry(24, 72), table...) || lose(r.Rifts, entry(21, 70), table...) || r.Rifts.Around(entry(22, 71)) != nil {
 		t.Errorf("the rifts are %+v", r.Rifts)
@@ -104,7 +105,7 @@ func TestTheOpeningOfAnEpochThatMayNotHaveOpenedHidesNoWrite(t *testing.T) {
 // An idle shard's database may stay where it is through any number of power cuts.
 func TestAMemberWhoseDatabaseLiesInAVagueRiftPasses(t *testing.T) {
 	h := &cluster.Holdings{Table: cluster.EpochTable{entry(3, 1), entry(99, 8)}, Database: entry(3, 7), Log: []cluster.Span{{First: 8, Last: 8}}, Last: entry(99, 8)}
-	if write, rift := (Rifts{{Until: 50, Vague: true}}).LeftOut(h); rift != nil {
+	if write, rift := (state.Rifts{{Until: 50, Vague: true}}).LeftOut(h); rift != nil {
 		t.Errorf("the entry %v counts as left out", write)
 	}
 }
@@ -114,7 +115,7 @@ func TestAWriteThatOnlyAnAbandonedRecoveryCommittedIsLeftOut(t *testing.T) {
 	at := func(epoch cluster.Epoch, seq cluster.Seq) cluster.Position {
 		return cluster.Position{Epoch: epoch, Seq: seq}
 	}
-	rifts := Rifts{}.After(cluster.EpochTable{at(1, 1)}, at(1, 10), 4).
+	rifts := state.Rifts{}.After(cluster.EpochTable{at(1, 1)}, at(1, 10), 4).
 		After(cluster.EpochTable{at(1, 1), at(2, 10)}, at(2, 20), 6)
 	abandoned := &cluster.Holdings{Table: cluster.EpochTable{at(1, 1), at(4, 11)}, Database: at(1, 5), Last: at(4, 11)}
 	if write, rift := rifts.LeftOut(abandoned); rift == nil || write != at(1, 10) {
@@ -128,7 +129,7 @@ func TestAWriteThatOnlyAnAbandonedRecoveryCommittedIsLeftOut(t *testing.T) {
 // Epoch 3 was a seal that a running member vouched for, so the entries that epoch 4 dropped never committed.
 func TestAReturnToALostHistoryDoubtsNothingFromBeforeTheFork(t *testing.T) {
 	table := cluster.EpochTable{entry(2, 1), entry(4, 13), entry(6, 17)}
-	rifts := Rifts{{End: entry(4, 15), Until: 8}}.After(table, entry(6, 17), 10)
+	rifts := state.Rifts{{End: entry(4, 15), Until: 8}}.After(table, entry(6, 17), 10)
 	if lose(rifts, entry(2, 13), entry(2, 1)) || !lose(rifts, entry(4, 17), table[:2]...) || !lose(rifts, entry(8, 20), entry(8, 16)) {
 		t.Errorf("the rifts are %v", rifts)
 	}
@@ -136,7 +137,7 @@ func TestAReturnToALostHistoryDoubtsNothingFromBeforeTheFork(t *testing.T) {
 
 // Epoch 2 dropped the entry 1.10. A recovery that the rebuilt service knows nothing of took it up, and committed it.
 func TestARebuildDoubtsEveryEntryThatItsHistoryDropped(t *testing.T) {
-	r := ShardRecord{Config: cluster.Config{Epoch: 50, Follows: 9}, Rebuilt: true}
+	r := state.ShardRecord{Config: cluster.Config{Epoch: 50, Follows: 9}, Rebuilt: true}
 	followEnding(&r, ending{table: cluster.EpochTable{entry(1, 1), entry(2, 10), entry(9, 20)}, end: entry(9, 25)}, &tally{forced: true})
 	if abandoned := (cluster.EpochTable{entry(1, 1), entry(4, 11)}); !lose(r.Rifts, entry(4, 11), abandoned...) || lose(r.Rifts, entry(1, 9), entry(1, 1)) {
 		t.Errorf("the rifts are %v", r.Rifts)
@@ -144,8 +145,8 @@ func TestARebuildDoubtsEveryEntryThatItsHistoryDropped(t *testing.T) {
 }
 
 func TestTheOpeningOfAnEpochThatIsKnownToHaveOpenedOverrulesEarlierWrites(t *testing.T) {
-	r := ShardRecord{Config: cluster.Config{Epoch: 26, Follows: 24}}
-	followEnding(&r, ending{table: cluster.EpochTable{entry(21, 1), entry(22, 71)}, end: entry(22, 71)}, &tally{forced: true, past: Past{{Epoch: 22, Opened: true}}})
+	r := state.ShardRecord{Config: cluster.Config{Epoch: 26, Follows: 24}}
+	followEnding(&r, ending{table: cluster.EpochTable{entry(21, 1), entry(22, 71)}, end: entry(22, 71)}, &tally{forced: true, past: state.Past{{Epoch: 22, Opened: true}}})
 	if lose(r.Rifts, entry(21, 73), entry(21, 1)) {
 		t.Errorf("the rifts are %v", r.Rifts)
 	}
@@ -154,7 +155,7 @@ func TestTheOpeningOfAnEpochThatIsKnownToHaveOpenedOverrulesEarlierWrites(t *tes
 // The head of epoch 7 left with writes in flight, and may be the only node that can assemble the shard.
 func TestARebuildDoubtsTheLastDroppedEntriesOnlyWhileANodeIsSilent(t *testing.T) {
 	for _, silent := range [][]*node{nil, {{}}} {
-		r := ShardRecord{Config: cluster.Config{Epoch: 50, Follows: 8}, Rebuilt: true}
+		r := state.ShardRecord{Config: cluster.Config{Epoch: 50, Follows: 8}, Rebuilt: true}
 		followEnding(&r, ending{table: cluster.EpochTable{entry(7, 235), entry(8, 289)}, end: entry(8, 293)}, &tally{forced: true, unreported: silent})
 		if lose(r.Rifts, entry(7, 306), entry(7, 235)) != (silent != nil) {
 			t.Errorf("with %d silent nodes the rifts are %v", len(silent), r.Rifts)
@@ -164,7 +165,7 @@ func TestARebuildDoubtsTheLastDroppedEntriesOnlyWhileANodeIsSilent(t *testing.T)
 
 // Epoch 3 lies in the vague rift and on both histories, which part only at epoch 9. Epoch 6 has dropped what epoch 5 never committed.
 func TestAReturnToAHistoryKeepsWhatIsKnownAfterAVagueRift(t *testing.T) {
-	rifts := Rifts{{End: entry(1, 2), Until: 4, Vague: true}, {End: entry(6, 30), Until: 11}}
+	rifts := state.Rifts{{End: entry(1, 2), Until: 4, Vague: true}, {End: entry(6, 30), Until: 11}}
 	table := cluster.EpochTable{entry(1, 1), entry(3, 5), entry(5, 10), entry(6, 20), entry(9, 30)}
 	rifts = rifts.After(table, entry(9, 30), 13)
 	if rifts.Around(entry(5, 25)) != nil || rifts.Around(entry(3, 6)) == nil || rifts.Around(entry(6, 30)) == nil || rifts.Around(entry(11, 31)) == nil {
@@ -187,7 +188,7 @@ func TestADatabaseThatItsLogFollowsIsOfTheSameHistory(t *testing.T) {
 // Epoch 7 never opened, and nor did the chain that a restarted service built on it.
 func TestASecondRecoveryWithASurvivorDoubtsNoMoreThanTheFirst(t *testing.T) {
 	for first, doubted := range map[cluster.Position]bool{entry(7, 39): false, entry(6, 30): true} {
-		r := ShardRecord{Config: cluster.Config{Epoch: 901, Follows: 6}, Rifts: Rifts{{End: first, Until: 900}}}
+		r := state.ShardRecord{Config: cluster.Config{Epoch: 901, Follows: 6}, Rifts: state.Rifts{{End: first, Until: 900}}}
 		followEnding(&r, ending{table: cluster.EpochTable{entry(6, 20)}, end: entry(6, 28)}, &tally{survivor: true})
 		if (r.Rifts.Around(entry(6, 38)) != nil) != doubted || r.Rifts.Around(entry(7, 40)) == nil {
 			t.Errorf("after a rift from %v, the rifts are %v", first, r.Rifts)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // cloneOf returns the registration of a run on a copy of m's folder.
@@ -119,7 +120,7 @@ func TestARebuildStartsFromTheOriginalAndNotFromItsClone(t *testing.T) {
 	namesake := cloneOf(original, "c:1")
 	namesake.Run, namesake.Runs, namesake.Removals = 7, []cluster.RunID{7}, cluster.Removals{}
 	for _, other := range []cluster.Registration{cloneOf(original, "b:1"), namesake} {
-		p := NewPlanner(NewState("new", settings), Options{}, 0)
+		p := NewPlanner(state.NewState("new", settings), Options{}, 0)
 		for _, r := range []cluster.Registration{other, original.Registration, other} {
 			_ = p.Register(0, r)
 		}

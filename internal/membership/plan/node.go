@@ -9,6 +9,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/detect"
+	"example.com/catena/internal/membership/state"
 )
 
 // node is the leader's view of one node name.
@@ -16,7 +17,7 @@ type node struct {
 	// Registration comes from the record until the node registers with this leader.
 	cluster.Registration
 	// record is the committed one, or zero.
-	record  NodeRecord
+	record  state.NodeRecord
 	unsaved bool
 	// session counts the registrations with this leader.
 	session int
@@ -79,7 +80,7 @@ func (p *Planner) node(name cluster.NodeName) *node {
 }
 
 // adopt takes in a committed record.
-func (p *Planner) adopt(r *NodeRecord) {
+func (p *Planner) adopt(r *state.NodeRecord) {
 	n := p.node(r.Name)
 	ordered := r.Draining != n.record.Draining || r.Destroyed != n.record.Destroyed || r.Removed != n.record.Removed
 	if n.record.Destroyed && !r.Destroyed {
@@ -130,7 +131,7 @@ func (p *Planner) touchReported(n *node) {
 }
 
 // wantedRecord returns what the state should say of n, and whether that is news.
-func (n *node) wantedRecord() (NodeRecord, bool) {
+func (n *node) wantedRecord() (state.NodeRecord, bool) {
 	r := n.record
 	if n.inContact() || n.session > 0 && n.Run != r.Run {
 		r.Node = mapNode(&n.Registration)

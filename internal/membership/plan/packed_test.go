@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 func TestARebuildJudgesACopyOfAnyEpochInItsTable(t *testing.T) {
@@ -14,9 +15,9 @@ func TestARebuildJudgesACopyOfAnyEpochInItsTable(t *testing.T) {
 	for i := range 129 {
 		table = append(table, entry(cluster.Epoch(2*i+1), cluster.Seq(10*i+1)))
 	}
-	rebuilt := ShardRecord{Config: cluster.Config{Epoch: 1000, Follows: table.Newest()}, Rebuilt: true}
+	rebuilt := state.ShardRecord{Config: cluster.Config{Epoch: 1000, Follows: table.Newest()}, Rebuilt: true}
 	followEnding(&rebuilt, ending{table: table, end: entry(table.Newest(), 2000)}, &tally{forced: true})
-	var r ShardRecord
+	var r state.ShardRecord
 	if err := json.Unmarshal(encode(t, &rebuilt), &r); err != nil {
 		t.Fatal(err)
 	}
@@ -30,12 +31,12 @@ func TestARebuildJudgesACopyOfAnyEpochInItsTable(t *testing.T) {
 
 func TestPackedRiftsComeBackWholeAndAreVagueToAReaderThatIgnoresThem(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	var rifts Rifts
-	for len(rifts) < MaxRifts {
+	var rifts state.Rifts
+	for len(rifts) < state.MaxRifts {
 		end := entry(rifts.Until()+cluster.Epoch(random.IntN(3)), cluster.Seq(random.Uint64()>>(1+random.IntN(63))))
-		rifts = append(rifts, Rift{End: end, Until: end.Epoch + cluster.Epoch(1+random.IntN(epochScatter)), Vague: random.IntN(9) == 0})
-		var whole Rifts
-		var plain []Rift
+		rifts = append(rifts, state.Rift{End: end, Until: end.Epoch + cluster.Epoch(1+random.IntN(epochScatter)), Vague: random.IntN(9) == 0})
+		var whole state.Rifts
+		var plain []state.Rift
 		if err := json.Unmarshal(encode(t, rifts), &whole); err != nil || !slices.Equal(whole, rifts) {
 			t.Fatalf("%v came back as %v (%v)", rifts, whole, err)
 		}
@@ -43,7 +44,7 @@ func TestPackedRiftsComeBackWholeAndAreVagueToAReaderThatIgnoresThem(t *testing.
 			t.Fatalf("%d of %d rifts are spelled out (%v)", len(plain), len(rifts), err)
 		}
 		for _, rift := range rifts {
-			if seen := Rifts(plain).Around(entry(rift.End.Epoch, rift.End.Seq+1)); seen == nil || *seen != rift && !seen.Vague {
+			if seen := state.Rifts(plain).Around(entry(rift.End.Epoch, rift.End.Seq+1)); seen == nil || *seen != rift && !seen.Vague {
 				t.Fatalf("%+v is read as %+v", rift, seen)
 			}
 		}

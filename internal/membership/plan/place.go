@@ -7,6 +7,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/detect"
+	"example.com/catena/internal/membership/state"
 )
 
 const (
@@ -149,7 +150,7 @@ func (p *Planner) homeCost(s *shard, n *node, others []*node) cost {
 
 func (p *Planner) setHome(s *shard, home []*node) {
 	p.noteForecasts(s, home)
-	p.edit(s, func(r *ShardRecord) { r.Home = namesOf(home) })
+	p.edit(s, func(r *state.ShardRecord) { r.Home = namesOf(home) })
 }
 
 func (p *Planner) welcomeNodes() []*node {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // spreads holds the gaps between the busiest and the idlest node that is up.
@@ -180,8 +181,8 @@ func TestWipedNodeIsRefilledUnderTheThrottle(t *testing.T) {
 func TestDrainAndRemove(t *testing.T) {
 	w := newWorld(t, 4, 4, 16, Options{})
 	m := w.machines[0]
-	refused := func(words string) func(*Change, error) {
-		return func(_ *Change, err error) {
+	refused := func(words string) func(*state.Change, error) {
+		return func(_ *state.Change, err error) {
 			t.Helper()
 			w.want(err != nil && strings.Contains(err.Error(), words), "got %v, want %q", err, words)
 		}

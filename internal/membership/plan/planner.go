@@ -8,6 +8,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/membership/detect"
+	"example.com/catena/internal/membership/state"
 )
 
 // Planner is one leader's view of the cluster. Each leadership needs a new one.
@@ -16,7 +17,7 @@ import (
 // commits a Change, or gives up on it, before it calls Plan or a command again;
 // events may be delivered at any time. A lost Change is planned again.
 type Planner struct {
-	state    *State
+	state    *state.State
 	settings cluster.Settings
 	options  Options
 	// synced is the version of the state that the views below reflect.
@@ -82,7 +83,7 @@ type Planner struct {
 }
 
 // NewPlanner starts a leadership. Times are read from any monotonic clock.
-func NewPlanner(state *State, options Options, now time.Duration) *Planner {
+func NewPlanner(state *state.State, options Options, now time.Duration) *Planner {
 	p := &Planner{
 		state:    state,
 		settings: state.Settings(),
@@ -102,7 +103,7 @@ func NewPlanner(state *State, options Options, now time.Duration) *Planner {
 
 // Plan returns the next decisions, or nil if there are none. Call it after
 // events, and several times in each Options.Heartbeat.
-func (p *Planner) Plan(now time.Duration) *Change {
+func (p *Planner) Plan(now time.Duration) *state.Change {
 	p.advance(now)
 	p.sync()
 	if p.behind != "" {
@@ -168,8 +169,8 @@ func (p *Planner) sync() {
 
 // change collects what differs from the state. Nodes go in the same Change as
 // the epochs that name their runs, so a map always has its members' addresses.
-func (p *Planner) change() *Change {
-	var nodes []*NodeRecord
+func (p *Planner) change() *state.Change {
+	var nodes []*state.NodeRecord
 	p.unsaved = slices.DeleteFunc(p.unsaved, func(n *node) bool {
 		record, differs := n.wantedRecord()
 		if n.unsaved = differs; differs {
@@ -182,7 +183,7 @@ func (p *Planner) change() *Change {
 		return nil
 	}
 	p.clockDue = false
-	c := &Change{Format: Format, Base: p.synced, Clock: p.clock, Nodes: nodes}
+	c := &state.Change{Format: state.Format, Base: p.synced, Clock: p.clock, Nodes: nodes}
 	if levels != p.state.Levels() {
 		c.RaiseLevels(levels)
 	}
@@ -255,7 +256,7 @@ func (p *Planner) shardOrAwaited(id cluster.ShardID) *shard {
 		return p.shards[id]
 	}
 	if p.awaited[id] == nil {
-		p.awaited[id] = &shard{id: id, record: &ShardRecord{}}
+		p.awaited[id] = &shard{id: id, record: &state.ShardRecord{}}
 	}
 	return p.awaited[id]
 }

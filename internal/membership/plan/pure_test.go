@@ -14,12 +14,14 @@ import (
 func TestPackagesArePure(t *testing.T) {
 	checkPurity(t, ".")
 	checkPurity(t, "../detect")
+	checkPurity(t, "../state")
 }
 
 func checkPurity(t *testing.T, dir string) {
 	imports := []string{
 		"cmp", "encoding/json", "errors", "fmt", "math", "math/bits", "math/rand/v2", "slices", "sort", "strings", "time",
-		"example.com/catena/internal/base/cluster", "example.com/catena/internal/base/release", "example.com/catena/internal/membership/detect",
+		"example.com/catena/internal/base/cluster", "example.com/catena/internal/base/release",
+		"example.com/catena/internal/membership/detect", "example.com/catena/internal/membership/state",
 	}
 	only := map[string][]string{
 		"time": {"Duration", "Millisecond", "Second", "Minute"},

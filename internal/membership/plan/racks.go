@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // A write that only one rack holds is lost with that rack. So where min-copies asks
@@ -52,7 +53,7 @@ func (p *Planner) surveyRacks() {
 
 // countRacks counts, up to limit, the racks of the nodes that count.
 func countRacks(nodes []*node, limit int, counts func(*node) bool) int {
-	seen := make([]string, 0, MaxReplicas)
+	seen := make([]string, 0, state.MaxReplicas)
 	for _, n := range nodes {
 		if len(seen) == limit {
 			break

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 var shortGrace = Options{StandInGrace: 2 * time.Second}
@@ -75,7 +76,7 @@ func TestOneRackCarriesOnWhereTheRuleDoesNotApply(t *testing.T) {
 	two.awaitSpan(1)
 
 	single := emptyWorld(t, 4, shortGrace)
-	single.state = NewState("test", cluster.Settings{Shards: 4, Replicas: 3, MinCopies: 1})
+	single.state = state.NewState("test", cluster.Settings{Shards: 4, Replicas: 3, MinCopies: 1})
 	single.elect()
 	for range 3 {
 		single.add("rack0")
@@ -187,7 +188,7 @@ func TestChainsInOneRackStopForAThirdThatFailsAsItComes(t *testing.T) {
 // The state is one that an earlier release could leave: three racks, and open chains in one of them.
 func TestAnOpenChainInOneRackWaitsAndSpreads(t *testing.T) {
 	w := oneRackOfTwo(t)
-	w.commit(&Change{Format: Format, Base: w.state.Version(), Nodes: []*NodeRecord{
+	w.commit(&state.Change{Format: state.Format, Base: w.state.Version(), Nodes: []*state.NodeRecord{
 		{Node: cluster.Node{Name: "far", Run: 1000, Rack: "rack2", State: cluster.NodeDown}},
 	}}, nil)
 	w.elect()
@@ -232,7 +233,7 @@ func TestACutCostsAChainItsSpareMemberAndNotItsSecondRack(t *testing.T) {
 func TestANodeWithoutARackIsNoSecondRack(t *testing.T) {
 	for _, replicas := range []int{2, 3} {
 		w := emptyWorld(t, 6, shortGrace)
-		w.state = NewState("test", cluster.Settings{Shards: 6, Replicas: replicas, MinCopies: 2})
+		w.state = state.NewState("test", cluster.Settings{Shards: 6, Replicas: replicas, MinCopies: 2})
 		w.elect()
 		for _, rack := range []string{"", "", "", "rack0", "rack0", "rack1", "rack2"} {
 			w.add(rack)
@@ -287,14 +288,14 @@ func TestChainsOnNodesWithoutRacksSpreadWhenRacksCome(t *testing.T) {
 
 func TestARebuiltServiceTakesEachAbsentNodeForAPossibleRack(t *testing.T) {
 	for _, racks := range []int{2, 3} {
-		state := NewState("new", cluster.Settings{Shards: 1, Replicas: 3, MinCopies: 2})
-		p := NewPlanner(state, Options{}, 0)
-		expect := func(needTwo bool, c *Change, err error) {
+		current := state.NewState("new", cluster.Settings{Shards: 1, Replicas: 3, MinCopies: 2})
+		p := NewPlanner(current, Options{}, 0)
+		expect := func(needTwo bool, c *state.Change, err error) {
 			t.Helper()
-			if err != nil || state.Apply(c) != nil {
+			if err != nil || current.Apply(c) != nil {
 				t.Fatalf("a command fails: %v", err)
 			}
-			p = NewPlanner(state, Options{}, 0)
+			p = NewPlanner(current, Options{}, 0)
 			if p.Plan(0); p.narrow([]*node{p.node("a")}) != needTwo {
 				t.Fatalf("of %d racks, one is too little: %v, want %v", racks, !needTwo, needTwo)
 			}

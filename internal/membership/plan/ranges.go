@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // noteRanges publishes the range table of an open epoch's head. It replaces the last one whatever
@@ -21,14 +22,14 @@ func (p *Planner) noteRanges(s *shard) {
 	}
 	if !slices.Equal(table, config.Ranges) {
 		p.doubtFormerOwners(s, table)
-		p.edit(s, func(r *ShardRecord) { r.Config.Ranges = table })
+		p.edit(s, func(r *state.ShardRecord) { r.Config.Ranges = table })
 	}
 	switch {
 	case head.Spell == 0, config.SpellIn == config.Epoch && head.Spell <= config.Spell:
 	case head.Spell.Moving():
-		p.edit(s, func(r *ShardRecord) { r.Config.Spell, r.Config.SpellIn = head.Spell, head.Epoch })
+		p.edit(s, func(r *state.ShardRecord) { r.Config.Spell, r.Config.SpellIn = head.Spell, head.Epoch })
 	case config.Spell.Moving():
-		p.edit(s, func(r *ShardRecord) {
+		p.edit(s, func(r *state.ShardRecord) {
 			r.Config.Spell, r.Config.SpellIn, r.Evidence.Committed = 0, 0, later(r.Evidence.Committed, head.Committed)
 		})
 	}

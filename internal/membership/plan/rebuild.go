@@ -10,6 +10,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/membership/state"
 )
 
 // caller is a node that has been turned away until the service is rebuilt.
@@ -116,7 +117,7 @@ type Attestation struct {
 // Rebuild replaces the whole state with one that is made from the callers' memos.
 // It begins a new generation, in which every shard is sealed and then recovered.
 // The id must be random. Once the change is applied, the State needs a new Planner.
-func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
+func (p *Planner) Rebuild(a Attestation, id uint32) (*state.Change, error) {
 	need, callers := p.NeedsRebuild(), p.calling()
 	switch {
 	case need == nil:
@@ -132,18 +133,18 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 		return nil, err
 	}
 	binding := cluster.Binding{Cluster: callers[0].Binding.Cluster, Settings: settings, Generation: p.state.Binding().Generation + 1, Rebuild: id}
-	change := &Change{Format: Format, Base: p.state.Version(), Rebuild: &binding}
+	change := &state.Change{Format: state.Format, Base: p.state.Version(), Rebuild: &binding}
 	// Every shard is recovered anew, by nodes that have stored this level.
 	change.RaiseLevels(release.At(release.Lowest))
 	for _, c := range callers {
 		binding.Generation = max(binding.Generation, c.Binding.Generation.After(c.epochs()))
 		change.RaiseLevels(c.Levels.Join(p.state.Levels()))
-		change.Nodes = append(change.Nodes, &NodeRecord{Node: mapNode(c.Registration), PID: c.PID, Dir: c.Dir, Release: c.Release})
+		change.Nodes = append(change.Nodes, &state.NodeRecord{Node: mapNode(c.Registration), PID: c.PID, Dir: c.Dir, Release: c.Release})
 	}
 	absent := slices.Concat(a.Stopped, a.Destroyed)
 	hadRule := mayHaveHadRule(callers)
 	for _, name := range absent {
-		change.Nodes = append(change.Nodes, &NodeRecord{
+		change.Nodes = append(change.Nodes, &state.NodeRecord{
 			Node: cluster.Node{Name: name, State: cluster.NodeDown}, MayBeRack: hadRule, Destroyed: slices.Contains(a.Destroyed, name),
 		})
 	}
@@ -164,9 +165,9 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*Change, error) {
 }
 
 // withRemovals returns the records of a rebuild with what the folders know of removed nodes.
-func withRemovals(nodes []*NodeRecord, removed cluster.RemovedRuns) []*NodeRecord {
+func withRemovals(nodes []*state.NodeRecord, removed cluster.RemovedRuns) []*state.NodeRecord {
 	for _, name := range removed.Names() {
-		if i := slices.IndexFunc(nodes, func(r *NodeRecord) bool { return r.Name == name }); i >= 0 {
+		if i := slices.IndexFunc(nodes, func(r *state.NodeRecord) bool { return r.Name == name }); i >= 0 {
 			nodes[i].Follow(removed[name])
 		} else if len(removed[name]) > 0 {
 			nodes = append(nodes, new(remains(name, removed[name])))
@@ -275,7 +276,7 @@ func (p *Planner) memosByShard(callers []caller) [][]memo {
 // rebuiltShard returns a seal that asks everyone who may have the newest writes: the
 // newest chain, all that have a copy, and all that are absent. A shard that
 // nobody knows of is given to the fallback, where it can only start empty.
-func (p *Planner) rebuiltShard(memos []memo, absent []cluster.NodeName, fallback cluster.NodeName) *ShardRecord {
+func (p *Planner) rebuiltShard(memos []memo, absent []cluster.NodeName, fallback cluster.NodeName) *state.ShardRecord {
 	chain := newestChain(memos)
 	asked := slices.Clone(chain.Members)
 	ask := func(name cluster.NodeName) {
@@ -291,7 +292,7 @@ func (p *Planner) rebuiltShard(memos []memo, absent []cluster.NodeName, fallback
 	if len(asked) == 0 {
 		ask(fallback)
 	}
-	r := &ShardRecord{Unsure: true, Rebuilt: true}
+	r := &state.ShardRecord{Unsure: true, Rebuilt: true}
 	noteChain(r, chain)
 	for _, m := range asked[:min(len(asked), p.settings.Replicas)] {
 		r.Home = append(r.Home, m.Node)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // loseService starts the service with empty folders. The machines that have a copy of shard 0 remember its chain.
@@ -23,7 +24,7 @@ func (w *world) loseService() {
 			m.Memos = []cluster.Memo{{Epoch: c.Epoch, Members: c.Members, Opened: c.LastOpened(), Highest: c.Epoch, Taken: r.table.Newest(), Held: true}}
 		}
 	}
-	w.state = NewState("empty", w.state.Settings())
+	w.state = state.NewState("empty", w.state.Settings())
 	w.elect()
 }
 
@@ -69,7 +70,7 @@ func TestARebuildCountsANewFolderUnderTheNameOfARemovedNode(t *testing.T) {
 		lastRun cluster.RunID
 		own     cluster.MapVersion
 	}{"it has other runs": {lastRun: 9}, "it has a later map, and the removed node's run is unknown": {lastRun: cluster.Generation(1).EarlierRuns(), own: 6}} {
-		p, witness, namesake := NewPlanner(NewState("new", old.Settings), Options{}, 0), survivor("a", old, 1), survivor("b", old, 1)
+		p, witness, namesake := NewPlanner(state.NewState("new", old.Settings), Options{}, 0), survivor("a", old, 1), survivor("b", old, 1)
 		witness.Removals = cluster.Removals{Version: 5, Runs: cluster.RemovedRuns{"b": {c.lastRun}}}
 		namesake.Removals.Version = c.own
 		_, _ = p.Register(0, witness), p.Register(0, namesake)

@@ -10,6 +10,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/membership/state"
 )
 
 // survivor registers a node of another cluster than the world's, with a copy of each of so many shards.
@@ -59,7 +60,7 @@ func TestRebuildRefusals(t *testing.T) {
 		"running with its folder":  {[]cluster.Registration{a}, Attestation{Nodes: 2, Destroyed: names("a")}},
 		"a node's name is empty":   {[]cluster.Registration{a}, Attestation{Nodes: 2, Stopped: names("")}},
 	} {
-		p := NewPlanner(NewState("new", settings), Options{}, 0)
+		p := NewPlanner(state.NewState("new", settings), Options{}, 0)
 		for _, r := range c.callers {
 			_ = p.Register(0, r)
 		}
@@ -70,7 +71,7 @@ func TestRebuildRefusals(t *testing.T) {
 }
 
 func TestARebuildNeedsNoProofOfTheNumberOfShardsIfNoCopyIsLeft(t *testing.T) {
-	p := NewPlanner(NewState("new", cluster.Settings{Shards: 2, Replicas: 3, MinCopies: 2}), Options{}, 0)
+	p := NewPlanner(state.NewState("new", cluster.Settings{Shards: 2, Replicas: 3, MinCopies: 2}), Options{}, 0)
 	_ = p.Register(0, survivor("a", cluster.Binding{Cluster: "old"}, 0))
 	if _, err := p.Rebuild(Attestation{Nodes: 2, Destroyed: []cluster.NodeName{"b"}}, 7); err != nil {
 		t.Error(err)
@@ -84,7 +85,7 @@ func TestFoldersWithoutSettingsOrTheLastShardCanRebuild(t *testing.T) {
 		works  []int
 	}{{cluster.ShardCounts{Least: 4, Beyond: 5}, []int{4}}, {cluster.ShardCounts{Least: 4, Beyond: 6}, []int{4, 5}}, {cluster.ShardCounts{Least: 2, Beyond: 5}, []int{3, 4}}} {
 		for shards := 2; shards <= 6; shards++ {
-			p := NewPlanner(NewState("new", cluster.Settings{Shards: shards, Replicas: 2, MinCopies: 1}), Options{}, 0)
+			p := NewPlanner(state.NewState("new", cluster.Settings{Shards: shards, Replicas: 2, MinCopies: 1}), Options{}, 0)
 			r := survivor("a", cluster.Binding{Cluster: "old"}, 3)
 			r.ShardCounts = c.counts
 			_ = p.Register(0, r)
@@ -96,7 +97,7 @@ func TestFoldersWithoutSettingsOrTheLastShardCanRebuild(t *testing.T) {
 }
 
 // leaderAfter applies what a command has returned, and returns a new leader's planner.
-func leaderAfter(t *testing.T, state *State, c *Change, err error) *Planner {
+func leaderAfter(t *testing.T, state *state.State, c *state.Change, err error) *Planner {
 	t.Helper()
 	if err != nil || state.Apply(c) != nil {
 		t.Fatalf("a command fails: %v", err)
@@ -105,13 +106,13 @@ func leaderAfter(t *testing.T, state *State, c *Change, err error) *Planner {
 }
 
 func TestANodeThatWasRemovedAfterARebuildCannotBringItsCopiesBack(t *testing.T) {
-	state := NewState("new", cluster.Settings{Shards: 2, Replicas: 3, MinCopies: 2})
-	p := NewPlanner(state, Options{}, 0)
-	commit := func(c *Change, err error) { p = leaderAfter(t, state, c, err) }
+	current := state.NewState("new", cluster.Settings{Shards: 2, Replicas: 3, MinCopies: 2})
+	p := NewPlanner(current, Options{}, 0)
+	commit := func(c *state.Change, err error) { p = leaderAfter(t, current, c, err) }
 	_ = p.Register(0, survivor("a", cluster.Binding{Cluster: "old"}, 2))
 	commit(p.Rebuild(Attestation{Nodes: 2, Destroyed: []cluster.NodeName{"b"}}, 7))
 	commit(p.Remove("b"))
-	if err := p.Register(0, survivor("b", state.Binding(), 2)); err == nil || !strings.Contains(err.Error(), "was removed") {
+	if err := p.Register(0, survivor("b", current.Binding(), 2)); err == nil || !strings.Contains(err.Error(), "was removed") {
 		t.Errorf("with its folder it gets the error %v", err)
 	}
 	if err := p.Register(0, survivor("b", cluster.Binding{}, 0)); err != nil {
@@ -121,7 +122,7 @@ func TestANodeThatWasRemovedAfterARebuildCannotBringItsCopiesBack(t *testing.T) 
 
 // Every absent node is late for every shard, and Raft cannot carry a change of any size.
 func TestLateNodesShareOneCopyOfTheHistory(t *testing.T) {
-	state := NewState("new", cluster.Settings{Shards: 1, Replicas: 3, MinCopies: 2})
+	state := state.NewState("new", cluster.Settings{Shards: 1, Replicas: 3, MinCopies: 2})
 	p, attestation := NewPlanner(state, Options{}, 0), Attestation{Nodes: 31}
 	for i := range 30 {
 		attestation.Destroyed = append(attestation.Destroyed, cluster.NodeName(fmt.Sprint("n", i)))
@@ -142,7 +143,7 @@ func TestLateNodesShareOneCopyOfTheHistory(t *testing.T) {
 }
 
 func TestRebuiltServiceTurnsAwayNodesThatItCannotTrust(t *testing.T) {
-	state := NewState("new", cluster.Settings{Shards: 2, Replicas: 3, MinCopies: 2})
+	state := state.NewState("new", cluster.Settings{Shards: 2, Replicas: 3, MinCopies: 2})
 	old := cluster.Binding{Cluster: "old", Generation: 4}
 	p := NewPlanner(state, Options{}, 0)
 	_ = p.Register(0, survivor("a", old, 2))
@@ -230,9 +231,9 @@ func TestARebuildSeesThatAFolderWhichIsFarAheadIsOfAnotherHistory(t *testing.T) 
 func TestNoShardIsAddedWhileAStoppedNodeMayHaveOneOfItsNumber(t *testing.T) {
 	for _, end := range []string{"returns", "returns with added shards", "is destroyed"} {
 		t.Run(end, func(t *testing.T) {
-			state := NewState("new", cluster.Settings{Shards: 2, Replicas: 1, MinCopies: 1})
-			p := NewPlanner(state, Options{}, 0)
-			commit := func(c *Change, err error) { p = leaderAfter(t, state, c, err) }
+			current := state.NewState("new", cluster.Settings{Shards: 2, Replicas: 1, MinCopies: 1})
+			p := NewPlanner(current, Options{}, 0)
+			commit := func(c *state.Change, err error) { p = leaderAfter(t, current, c, err) }
 			register := func(r cluster.Registration) {
 				r.Knows, r.Levels = release.Highest, release.Levels{Pinned: release.Highest, InForce: release.Highest}
 				_ = p.Register(0, r)
@@ -245,16 +246,16 @@ func TestNoShardIsAddedWhileAStoppedNodeMayHaveOneOfItsNumber(t *testing.T) {
 			switch end {
 			case "is destroyed":
 				for now := time.Duration(0); now < time.Minute; now += 50 * time.Millisecond {
-					if c := p.Plan(now); c != nil && state.Apply(c) != nil {
+					if c := p.Plan(now); c != nil && current.Apply(c) != nil {
 						t.Fatal("a change does not apply")
 					}
 				}
 				commit(p.DeclareDestroyed("b"))
 			case "returns":
-				register(survivor("b", state.Binding(), 2))
+				register(survivor("b", current.Binding(), 2))
 				commit(p.Plan(0), nil)
 			default:
-				if register(survivor("b", state.Binding(), 4)); p.Halted() == nil {
+				if register(survivor("b", current.Binding(), 4)); p.Halted() == nil {
 					t.Error("the service goes on without the added shards")
 				}
 				return

@@ -1,10 +1,13 @@
 package plan
 
-import "example.com/catena/internal/base/cluster"
+import (
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
+)
 
 // recall adds what the callers' maps say of a shard that is being rebuilt. That may be the only sign
 // of a chain among the absent nodes. Its recovery then ends no earlier, unless the loss is accepted.
-func recall(r *ShardRecord, callers []caller) {
+func recall(r *state.ShardRecord, callers []caller) {
 	var newest cluster.MapVersion
 	for _, c := range callers {
 		if int(r.Config.Shard) >= len(c.Recalled) {

@@ -6,6 +6,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/detect"
+	"example.com/catena/internal/membership/state"
 )
 
 // seal fences the shard under a new number, and asks everyone who may hold a piece.
@@ -28,7 +29,7 @@ func (p *Planner) seal(s *shard) {
 func (p *Planner) askCopies(s *shard) {
 	for _, f := range s.knownCopies() {
 		if name := f.of.Node; !f.of.gone() && !slices.Contains(s.record.Config.Recovery.Asked, name) {
-			p.edit(s, func(r *ShardRecord) {
+			p.edit(s, func(r *state.ShardRecord) {
 				r.Config.Recovery = &cluster.Recovery{Asked: append(slices.Clip(r.Config.Recovery.Asked), name)}
 				rememberCopy(r, f.of.Peer)
 			})
@@ -77,7 +78,7 @@ func (p *Planner) recover(s *shard) {
 		p.retry(s, p.options.Patience/4)
 		return
 	}
-	p.edit(s, func(r *ShardRecord) {
+	p.edit(s, func(r *state.ShardRecord) {
 		assign(r, assembly, t)
 		if r.AcceptLoss || t.forced {
 			r.Config.LostIn = r.Config.Era
@@ -101,7 +102,7 @@ func (s *shard) askedAt(nodes []*node) time.Duration {
 
 // assign orders an assembly, and judges every copy by its history. After a forced recovery
 // versions go on in a new era, and the nodes that have not answered are late.
-func assign(r *ShardRecord, a *cluster.Assembly, t *tally) {
+func assign(r *state.ShardRecord, a *cluster.Assembly, t *tally) {
 	seal, asked := r.Config.Epoch, r.Config.Recovery.Asked
 	r.Config.Recovery = &cluster.Recovery{Asked: asked, Assembly: a}
 	followEnding(r, ending{table: a.Table, end: a.End}, t)
@@ -128,21 +129,21 @@ func assign(r *ShardRecord, a *cluster.Assembly, t *tally) {
 }
 
 // followEnding makes e the shard's history, and ends the alarms whose writes that takes in.
-func followEnding(r *ShardRecord, e ending, t *tally) {
+func followEnding(r *state.ShardRecord, e ending, t *tally) {
 	before := r.Rifts
-	if r.Tracing == TracingDue {
-		r.Rifts, r.Tracing = RiftsIn(lineage(e.table, t.pieces)).UntilLastGap(), TracingDone
+	if r.Tracing == state.TracingDue {
+		r.Rifts, r.Tracing = state.RiftsIn(lineage(e.table, t.pieces)).UntilLastGap(), state.TracingDone
 	}
 	if r.Rebuilt {
 		// A newer history would be on a node that is silent, or show in a report.
 		newer := func(c piece) bool { return c.Last.Epoch > e.end.Epoch }
-		if r.Rifts = RiftsIn(lineage(e.table, t.pieces)); len(t.unreported) == 0 && !slices.ContainsFunc(t.pieces, newer) {
+		if r.Rifts = state.RiftsIn(lineage(e.table, t.pieces)); len(t.unreported) == 0 && !slices.ContainsFunc(t.pieces, newer) {
 			r.Rifts = r.Rifts.UntilLastGap()
 		}
 	}
 	if t.forced || !t.survivor || before.Until() > r.Config.LastOpened() {
 		for _, opening := range unprovenOpenings(r, e, t) {
-			r.Rifts = r.Rifts.After(e.table, Previous(e.table, opening), opening.Epoch)
+			r.Rifts = r.Rifts.After(e.table, state.Previous(e.table, opening), opening.Epoch)
 		}
 		from := e
 		// A running member proves the end of the last open epoch, so a rift that lies beyond that is not widened.
@@ -157,16 +158,16 @@ func followEnding(r *ShardRecord, e ending, t *tally) {
 			rift.End = beyond
 		}
 	}
-	r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a Alarm) bool {
+	r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a state.Alarm) bool {
 		return a.Write.Seq <= e.end.Seq && e.table.Has(a.Write) || before.Around(a.Write) != nil && r.Rifts.Around(a.Write) == nil
 	})
 }
 
 // unprovenOpenings returns the openings at e's end that a later epoch may have overruled. An epoch that never opened
 // does not stand for the entries that it dropped: another may have taken them up, and committed them.
-func unprovenOpenings(r *ShardRecord, e ending, t *tally) (openings []cluster.Position) {
+func unprovenOpenings(r *state.ShardRecord, e ending, t *tally) (openings []cluster.Position) {
 	opened, absorbed := r.Config.LastOpened(), base(t.sources, e.table, e.end.Seq)
-	for at := e.end; slices.Contains(e.table, at) && at.Seq > absorbed.Seq && at.Epoch != opened && (at.Epoch < opened || r.Unsure); at = Previous(e.table, at) {
+	for at := e.end; slices.Contains(e.table, at) && at.Seq > absorbed.Seq && at.Epoch != opened && (at.Epoch < opened || r.Unsure); at = state.Previous(e.table, at) {
 		if m, _ := t.past.Find(at.Epoch); m != nil && m.Opened {
 			break
 		}
@@ -223,7 +224,7 @@ func (c piece) sound() bool { return !c.damaged && !c.old }
 // tally sorts the answers to a seal.
 type tally struct {
 	// past tells which of the earlier epochs opened.
-	past Past
+	past state.Past
 	// pieces are all the reports. Each is evidence, and those of usable nodes are sources.
 	pieces, sources []piece
 	// best is the most that the sources have.

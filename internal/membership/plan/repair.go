@@ -6,6 +6,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/detect"
+	"example.com/catena/internal/membership/state"
 )
 
 // condition is what a member is worth to its chain.
@@ -258,7 +259,7 @@ func (p *Planner) open(s *shard) {
 	config := &s.record.Config
 	tail := len(config.FullMembers()) - 1
 	if !config.Open && tail >= 0 && s.claim(s.members[tail], config.Members[tail].Peer).WantOpen {
-		p.edit(s, func(r *ShardRecord) {
+		p.edit(s, func(r *state.ShardRecord) {
 			r.Config.Open, r.LastOpen = true, nil
 			r.Unsure, r.Rebuilt, r.AcceptLoss, r.Without = false, false, false, nil
 		})

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // A service whose members have all been stopped may be on older folders, and so may any chain. A shard's own members cannot rule
@@ -47,7 +48,7 @@ func (p *Planner) reviewRestart() {
 
 // missingWitnesses returns the absent members of an Unconfirmed chain, unless enough others have registered with their disks.
 // That is one fewer than a whole chain has, so a dark rack holds up no other shard. A short chain has no member to spare.
-func (p *Planner) missingWitnesses(r *ShardRecord) (absent []*node) {
+func (p *Planner) missingWitnesses(r *state.ShardRecord) (absent []*node) {
 	if !r.Unconfirmed {
 		return nil
 	}
@@ -71,7 +72,7 @@ func (p *Planner) missingWitnesses(r *ShardRecord) (absent []*node) {
 }
 
 // awaitOtherChains has a recovery wait for the unheard nodes as for its own members, and so until the same words of an operator.
-func (t *tally) awaitOtherChains(r *ShardRecord, unheard []*node) {
+func (t *tally) awaitOtherChains(r *state.ShardRecord, unheard []*node) {
 	for _, n := range unheard {
 		if indexOf(r.LastOpen, n.Node) < 0 && !slices.Contains(r.Without, n.Node) {
 			t.outsiders = append(t.outsiders, n)
@@ -81,13 +82,13 @@ func (t *tally) awaitOtherChains(r *ShardRecord, unheard []*node) {
 }
 
 // Restarted is Begin for a service whose members have all been stopped, and so may be on older folders.
-func (p *Planner) Restarted() *Change {
+func (p *Planner) Restarted() *state.Change {
 	if p.sync(); p.behind != "" {
 		return nil
 	}
 	for _, s := range p.shards {
 		if !s.record.Unconfirmed {
-			p.edit(s, func(r *ShardRecord) { r.Unconfirmed = true })
+			p.edit(s, func(r *state.ShardRecord) { r.Unconfirmed = true })
 		}
 	}
 	return p.firstChange()
@@ -113,17 +114,17 @@ func (p *Planner) confirm(s *shard) {
 		p.edit(s, doubtRanges)
 	}
 	if withDisks == len(members) && (resumes || running > 0 && running == len(members)) {
-		p.edit(s, func(r *ShardRecord) { r.Unconfirmed = false })
+		p.edit(s, func(r *state.ShardRecord) { r.Unconfirmed = false })
 	}
 }
 
 // stepAside moves a new chain that is Unconfirmed to epochs and versions of its own, unless a forced recovery has.
 // The members' runs are random, and no run takes the orders of two such services.
-func stepAside(r *ShardRecord, before *cluster.Config) {
+func stepAside(r *state.ShardRecord, before *cluster.Config) {
 	if r.Unconfirmed = false; r.Forced() {
 		return
 	}
-	r.Config.Epoch += cluster.Epoch(SumMembers(r.Config.Members) % epochScatter)
+	r.Config.Epoch += cluster.Epoch(state.SumMembers(r.Config.Members) % epochScatter)
 	beginEra(r)
 	// A node that ran in the epochs in between may hear of this one from a peer, and then has no memo to halt the service with.
 	if r.Rifts.Until() > before.Epoch {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // A shard may go on from older folders, or after a rebuild that has not heard of another, or of a chain that is still running.
@@ -17,7 +18,7 @@ func (p *Planner) rivals(s *shard, t *tally) (nodes []*node) {
 	}
 	table := highest(t.pieces).Table
 	for _, c := range t.pieces {
-		write, rift := RiftsIn(table).LeftOut(c.Holdings)
+		write, rift := state.RiftsIn(table).LeftOut(c.Holdings)
 		if rift == nil {
 			continue
 		}
@@ -98,7 +99,7 @@ func (p *Planner) checkNumbers(id cluster.ShardID, memos []memo) error {
 			continue
 		}
 		issued, _ := ours.Find(m.Epoch)
-		reused := issued != nil && issued.Sum != 0 && issued.Sum != SumMembers(m.Members)
+		reused := issued != nil && issued.Sum != 0 && issued.Sum != state.SumMembers(m.Members)
 		for _, other := range memos {
 			twin := other.Epoch == m.Epoch && !slices.Equal(other.Members, m.Members)
 			if other.Held && other.Taken >= m.Epoch && (twin || reused && ours.Contradicted(other.Memo) == 0) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // forkedWorld has a shard that was drained to other machines, and then resumed on older copies of the first.
@@ -33,7 +34,7 @@ func forkedWorld(t *testing.T) (w *world, old, moved []*machine, theirs *cluster
 
 func (w *world) haltBy(r cluster.Registration) {
 	w.t.Helper()
-	w.want(errors.Is(w.planner.Register(w.now, r), ErrBehind), "%s is let in", r.Node)
+	w.want(errors.Is(w.planner.Register(w.now, r), state.ErrBehind), "%s is let in", r.Node)
 	w.commit(w.planner.Plan(w.now), nil)
 }
 

@@ -1,7 +1,5 @@
 package plan
 
-// Each test here is a scenario that gets worse if one of the detector's rules is taken out.
-
 import (
 	"slices"
 	"testing"

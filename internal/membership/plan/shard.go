@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 const never = time.Duration(math.MaxInt64)
@@ -13,7 +14,7 @@ const never = time.Duration(math.MaxInt64)
 // shard is the leader's view of one shard.
 type shard struct {
 	id     cluster.ShardID
-	record *ShardRecord
+	record *state.ShardRecord
 	// home and members follow the record's lists. named is every node it names.
 	home, members, named []*node
 	reports              []report
@@ -111,7 +112,7 @@ func (p *Planner) noteSwitch(s *shard) {
 		return
 	}
 	if head.Switches != known.Switches || frozen != known.LastFrozen || ceded != known.LastCeded {
-		p.edit(s, func(r *ShardRecord) {
+		p.edit(s, func(r *state.ShardRecord) {
 			r.Config.Switches, r.Config.LastFrozen, r.Config.LastCeded = head.Switches, frozen, ceded
 		})
 	}
@@ -119,14 +120,14 @@ func (p *Planner) noteSwitch(s *shard) {
 
 // edit replaces s's record with a copy that f has changed. f must not write
 // through the copy's slices, which the old record shares.
-func (p *Planner) edit(s *shard, f func(*ShardRecord)) {
+func (p *Planner) edit(s *shard, f func(*state.ShardRecord)) {
 	r := *s.record
 	f(&r)
 	p.set(s, &r)
 }
 
 // set gives s a record, and keeps the nodes' loads and lists in step with it.
-func (p *Planner) set(s *shard, r *ShardRecord) {
+func (p *Planner) set(s *shard, r *state.ShardRecord) {
 	if r == s.record {
 		return
 	}
@@ -159,7 +160,7 @@ func (p *Planner) set(s *shard, r *ShardRecord) {
 }
 
 // noteStep starts the timers that a new record calls for.
-func (p *Planner) noteStep(s *shard, r *ShardRecord) {
+func (p *Planner) noteStep(s *shard, r *state.ShardRecord) {
 	old, next := &s.record.Config, &r.Config
 	if next.Epoch != old.Epoch {
 		s.epochAt, s.faulty, s.scouts, s.checkingSince = p.now, 0, nil, 0

@@ -1,17 +1,11 @@
 package plan
 
+import (
+	"example.com/catena/internal/membership/state"
+)
+
 // The releases that wrote format 1 could recover a shard without some of its writes, and keep no record of that. The shard's
 // table still shows where. An upgrade from them restarts every node, so each shard is recovered, and takes its rifts from the table.
-
-// Tracing says whether a shard of format 1 has yet taken its rifts from its table, which its next recovery does.
-// It is empty in a shard that had no record of format 1, or whose record release 0.5.0 upgraded.
-type Tracing string
-
-// The stages of tracing.
-const (
-	TracingDue  Tracing = "due"
-	TracingDone Tracing = "done"
-)
 
 // keepUntraced raises an alarm for each copy that comes back from release 0.2.0 to a shard that was not traced. It goes by the
 // folder, since the node may have run on another in between.
@@ -28,14 +22,14 @@ func (p *Planner) keepUntraced(s *shard) {
 			f.memoless = false
 		default:
 			const reason = "it last ran under a release that did not record whether the shard has its writes"
-			p.edit(s, func(r *ShardRecord) { r.RaiseAlarm(Alarm{Peer: n.Peer, Reason: reason, Vague: true}) })
+			p.edit(s, func(r *state.ShardRecord) { r.RaiseAlarm(state.Alarm{Peer: n.Peer, Reason: reason, Vague: true}) })
 		}
 	}
 }
 
 // traces reports whether the rifts cover every recovery that can have left out writes of that copy. One that goes on without
 // a member of the last open epoch is of a later release. A copy from after a recorded rift has merely lost its memo.
-func traces(r *ShardRecord, f *folder) bool {
+func traces(r *state.ShardRecord, f *folder) bool {
 	member := indexOf(r.LastOpenMembers(), f.of.Node) >= 0 || r.Config.Index(f.of.Peer) >= 0
 	return r.Tracing != "" || member || len(r.Rifts) > 0 && f.taken >= r.Rifts.Until()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // upgradeFrom stops all nodes, and leaves shard 0 with no record of its recoveries. The nodes have last run that release, and will
@@ -15,7 +16,7 @@ func (w *world) upgradeFrom(release string, format int) []*machine {
 	w.kill(running...)
 	shard := *w.state.Shard(0)
 	shard.Rifts, shard.Passed, shard.Config.Late = nil, nil, nil
-	change := &Change{Format: format, Base: w.state.Version(), Shards: []*ShardRecord{&shard}}
+	change := &state.Change{Format: format, Base: w.state.Version(), Shards: []*state.ShardRecord{&shard}}
 	for _, m := range w.machines {
 		record := *w.state.Node(m.Node)
 		record.Release, m.Release = release, "new"
@@ -73,7 +74,7 @@ func TestALeftOutCopyIsKeptAlthoughItsNodeHasSinceHadAnotherFolder(t *testing.T)
 	for _, m := range dark {
 		record := *w.state.Node(m.Node)
 		record.Release = "0.5.0"
-		w.commit(&Change{Format: Format, Base: w.state.Version(), Nodes: []*NodeRecord{&record}}, nil)
+		w.commit(&state.Change{Format: state.Format, Base: w.state.Version(), Nodes: []*state.NodeRecord{&record}}, nil)
 	}
 	w.elect()
 	w.startAll(running...)

@@ -4,13 +4,15 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"example.com/catena/internal/membership/state"
 )
 
 func TestAWordDoesNothingInALaterOutage(t *testing.T) {
-	for name, word := range map[string]func(p *Planner, absent *machine) (*Change, error){
-		"accept-loss": func(p *Planner, _ *machine) (*Change, error) { return p.AcceptLoss(0) },
-		"recover":     func(p *Planner, m *machine) (*Change, error) { return p.RecoverWithout([]string{string(m.Node)}) },
-		"destroyed":   func(p *Planner, m *machine) (*Change, error) { return p.DeclareDestroyed(m.Node) },
+	for name, word := range map[string]func(p *Planner, absent *machine) (*state.Change, error){
+		"accept-loss": func(p *Planner, _ *machine) (*state.Change, error) { return p.AcceptLoss(0) },
+		"recover":     func(p *Planner, m *machine) (*state.Change, error) { return p.RecoverWithout([]string{string(m.Node)}) },
+		"destroyed":   func(p *Planner, m *machine) (*state.Change, error) { return p.DeclareDestroyed(m.Node) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 3, 3, 1, Options{})
@@ -24,8 +26,8 @@ func TestAWordDoesNothingInALaterOutage(t *testing.T) {
 			}
 			powerCut()
 			seen := w.state.Version()
-			arrive := func() (*Change, error) {
-				return w.planner.Following(seen, func() (*Change, error) { return word(w.planner, absent) })
+			arrive := func() (*state.Change, error) {
+				return w.planner.Following(seen, func() (*state.Change, error) { return word(w.planner, absent) })
 			}
 			w.start(absent)
 			w.awaitWhole(10 * time.Second)
@@ -50,15 +52,15 @@ func TestAWordForAShardThatWasWellDoesNothingOnceItsNodesAreDown(t *testing.T) {
 	seen := w.state.Version()
 	w.kill(w.chain(0)...)
 	w.run(5 * time.Second)
-	_, err := w.planner.Following(seen, func() (*Change, error) { return w.planner.AcceptLoss(0) })
+	_, err := w.planner.Following(seen, func() (*state.Change, error) { return w.planner.AcceptLoss(0) })
 	w.want(errors.Is(err, ErrOvertaken), "the late word ends with %v", err)
 }
 
 func TestADrainCanBeRepeatedUntilItIsTakenBack(t *testing.T) {
 	w := newWorld(t, 4, 4, 1, Options{})
 	name, seen := w.machines[0].Node, w.state.Version()
-	drain := func() (*Change, error) {
-		return w.planner.Following(seen, func() (*Change, error) { return w.planner.Drain(name) })
+	drain := func() (*state.Change, error) {
+		return w.planner.Following(seen, func() (*state.Change, error) { return w.planner.Drain(name) })
 	}
 	w.commit(drain())
 	w.run(5 * time.Second)
@@ -72,6 +74,6 @@ func TestAnUndrainThatChangesNothingStillStopsALateDrain(t *testing.T) {
 	w := newWorld(t, 4, 4, 1, Options{})
 	name, seen := w.machines[0].Node, w.state.Version()
 	w.commit(w.planner.Undrain(name))
-	_, err := w.planner.Following(seen, func() (*Change, error) { return w.planner.Drain(name) })
+	_, err := w.planner.Following(seen, func() (*state.Change, error) { return w.planner.Drain(name) })
 	w.want(errors.Is(err, ErrOvertaken), "the late drain ends with %v", err)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // versionedShard follows one shard's record, and the versions that its heads issue.
@@ -12,7 +13,7 @@ type versionedShard struct {
 	*testing.T
 	random  *rand.Rand
 	binding cluster.Binding
-	record  *ShardRecord
+	record  *state.ShardRecord
 	// copies has the shard's store after each write, in all its histories.
 	copies []versionedCopy
 }
@@ -27,7 +28,7 @@ func newVersionedShard(t *testing.T, seed uint64) *versionedShard {
 	return &versionedShard{
 		T: t, random: rand.New(rand.NewPCG(seed, 0)), copies: []versionedCopy{{epoch: 1, last: 1}},
 		binding: cluster.Binding{Cluster: "old", Settings: cluster.Settings{Shards: 1, Replicas: 1, MinCopies: 1}},
-		record:  &ShardRecord{Config: cluster.Config{Epoch: 1, Open: true}},
+		record:  &state.ShardRecord{Config: cluster.Config{Epoch: 1, Open: true}},
 	}
 }
 
@@ -63,12 +64,12 @@ func (s *versionedShard) rebuildAsRelease4(idle cluster.Epoch) {
 		gaps++
 	}
 	s.copies = append(s.copies, versionedCopy{issuer, epoch, s.newest().last + gaps*cluster.VersionGap + s.random.Uint64N(1<<40)})
-	s.record = &ShardRecord{Config: cluster.Config{Era: issuer.Era, Epoch: epoch + idle, Open: true}}
+	s.record = &state.ShardRecord{Config: cluster.Config{Era: issuer.Era, Epoch: epoch + idle, Open: true}}
 }
 
 func (s *versionedShard) rebuild() {
 	s.Helper()
-	p, r := NewPlanner(NewState("empty", s.binding.Settings), Options{}, 0), survivor("a", s.binding, 1)
+	p, r := NewPlanner(state.NewState("empty", s.binding.Settings), Options{}, 0), survivor("a", s.binding, 1)
 	r.Memos[0].Highest = s.record.Config.Epoch
 	_ = p.Register(0, r)
 	change, err := p.Rebuild(Attestation{Nodes: 1}, s.random.Uint32())

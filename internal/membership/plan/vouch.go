@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // After a rebuild the service does not know which epoch of a shard opened last.
@@ -44,7 +45,7 @@ func newestChain(memos []memo) (newest cluster.Memo) {
 }
 
 // noteChain keeps what a memo adds to the evidence. Its node may have no copy, and so not be waited for.
-func noteChain(r *ShardRecord, m cluster.Memo) {
+func noteChain(r *state.ShardRecord, m cluster.Memo) {
 	if m.Epoch > r.Evidence.Epoch {
 		r.Evidence.Epoch, r.Evidence.Members = m.Epoch, m.Members
 	}
@@ -79,7 +80,7 @@ func (p *Planner) vouch(s *shard) {
 		return
 	}
 	if m := newestChain(s.memos); m.Epoch > s.record.Evidence.Epoch || m.Opened > s.record.Config.Follows {
-		p.edit(s, func(r *ShardRecord) { noteChain(r, m) })
+		p.edit(s, func(r *state.ShardRecord) { noteChain(r, m) })
 	}
 	chain := s.record.Evidence
 	due := func(n *node) bool {
@@ -91,7 +92,7 @@ func (p *Planner) vouch(s *shard) {
 	case slices.ContainsFunc(p.nodesOf(s.record.LastOpen), due):
 	case !p.soleHistory(s, chain.Epoch):
 	default:
-		p.edit(s, func(r *ShardRecord) {
+		p.edit(s, func(r *state.ShardRecord) {
 			r.LastOpen, r.Unsure = chain.Members, false
 			r.Without = slices.DeleteFunc(slices.Clone(r.Without), func(name cluster.NodeName) bool { return indexOf(chain.Members, name) < 0 })
 		})
@@ -142,7 +143,7 @@ func (s *shard) scarred(c piece, most cluster.Position) bool {
 	}
 	write := c.tip
 	for slices.Index(c.Table, write) > 0 {
-		write = Previous(c.Table, write)
+		write = state.Previous(c.Table, write)
 	}
 	return c.tip.Compare(most) > 0 && write.Epoch <= max(most.Epoch, s.record.Evidence.Epoch) && !slices.ContainsFunc(s.memos, hasDisk)
 }

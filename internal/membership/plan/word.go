@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/membership/state"
 )
 
 // An operator who lets a recovery go on has seen what it would go on from. So RecoverWithout and AcceptLoss are bound to
@@ -15,21 +16,18 @@ import (
 // ErrReportsDue refuses a word that would be bound to less than is about to be within reach.
 var ErrReportsDue = errors.New("give the command again once they have reported, or show as down")
 
-// HasWord reports whether an operator's permission to recover stands.
-func (r *ShardRecord) HasWord() bool { return r.AcceptLoss || len(r.Without) > 0 }
-
 // has reports whether an entry is part of e's history, as far as its table shows.
 func (e ending) has(entry cluster.Position) bool {
-	return entry.Seq == 0 || e.tip.Compare(entry) >= 0 && RiftsIn(e.table).Around(entry) == nil
+	return entry.Seq == 0 || e.tip.Compare(entry) >= 0 && state.RiftsIn(e.table).Around(entry) == nil
 }
 
 // outreaches reports whether a word stands that was given for an entry which e lacks.
-func outreaches(r *ShardRecord, e ending) bool { return r.HasWord() && !e.has(r.Reach) }
+func outreaches(r *state.ShardRecord, e ending) bool { return r.HasWord() && !e.has(r.Reach) }
 
-func forgetWord(r *ShardRecord) { r.AcceptLoss, r.Without = false, nil }
+func forgetWord(r *state.ShardRecord) { r.AcceptLoss, r.Without = false, nil }
 
 // giveWord comes before a word is recorded. One that is added to another is bound as that is.
-func giveWord(r *ShardRecord, reach cluster.Position) {
+func giveWord(r *state.ShardRecord, reach cluster.Position) {
 	if !r.HasWord() {
 		r.Reach = reach
 	}
@@ -38,14 +36,14 @@ func giveWord(r *ShardRecord, reach cluster.Position) {
 // bindWord holds a word to all that has been within reach since it was given.
 func (p *Planner) bindWord(s *shard, t *tally) {
 	if s.record.HasWord() && t.best.has(s.record.Reach) && t.best.tip.Compare(s.record.Reach) > 0 {
-		p.edit(s, func(r *ShardRecord) { r.Reach = t.best.tip })
+		p.edit(s, func(r *state.ShardRecord) { r.Reach = t.best.tip })
 	}
 }
 
 // RecoverWithout lets the shards that wait for these nodes go on without them.
 // A name that no node has stands for the absent nodes of that rack. If the
 // folders of all other members are old copies, acknowledged writes are left out.
-func (p *Planner) RecoverWithout(names []string) (*Change, error) {
+func (p *Planner) RecoverWithout(names []string) (*state.Change, error) {
 	p.sync()
 	var absent []*node
 	for _, name := range names {
@@ -65,7 +63,7 @@ func (p *Planner) RecoverWithout(names []string) (*Change, error) {
 			}
 			if t := p.tally(s); slices.Contains(t.dispensable(s), n) {
 				needed = true
-				p.edit(s, func(r *ShardRecord) {
+				p.edit(s, func(r *state.ShardRecord) {
 					giveWord(r, t.best.tip)
 					r.Without = append(slices.Clip(r.Without), n.Node)
 				})
@@ -115,7 +113,7 @@ func (t *tally) due() []*node {
 
 // AcceptLoss lets a shard that cannot be recovered in full carry on from what
 // the reachable nodes hold. Acknowledged writes may be lost.
-func (p *Planner) AcceptLoss(id cluster.ShardID) (*Change, error) {
+func (p *Planner) AcceptLoss(id cluster.ShardID) (*state.Change, error) {
 	p.sync()
 	if int(id) >= len(p.shards) {
 		return nil, fmt.Errorf("there is no shard %d: the cluster has shards 0 to %d", id, len(p.shards)-1)
@@ -151,7 +149,7 @@ func (p *Planner) AcceptLoss(id cluster.ShardID) (*Change, error) {
 		}
 		reach = t.best.tip
 	}
-	p.edit(s, func(r *ShardRecord) { r.AcceptLoss, r.Without, r.Reach = true, nil, reach })
+	p.edit(s, func(r *state.ShardRecord) { r.AcceptLoss, r.Without, r.Reach = true, nil, reach })
 	p.seal(s)
 	return p.change(), nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/membership/state"
 )
 
 const (
@@ -82,7 +83,7 @@ type world struct {
 	t        testing.TB
 	now      time.Duration
 	options  Options
-	state    *State
+	state    *state.State
 	planner  *Planner
 	machines []*machine
 	byName   map[cluster.NodeName]*machine
@@ -100,14 +101,14 @@ type world struct {
 	longest   time.Duration
 	snapshots int
 	beats     int
-	changes   []*Change
+	changes   []*state.Change
 }
 
 func emptyWorld(t testing.TB, shards int, options Options) *world {
 	options.FirstLevel = release.Highest
 	w := &world{
 		t: t, options: options, byName: map[cluster.NodeName]*machine{}, copyTime: 300 * ms,
-		state:     NewState("test", cluster.Settings{Shards: shards, Replicas: 3, MinCopies: 2}),
+		state:     state.NewState("test", cluster.Settings{Shards: shards, Replicas: 3, MinCopies: 2}),
 		committed: make([]cluster.Seq, shards), commitAt: make([]time.Duration, shards), tables: make([]cluster.EpochTable, shards),
 	}
 	w.elect()
@@ -163,7 +164,7 @@ func (m *machine) wipe() { m.Runs, m.copies = nil, map[cluster.ShardID]*replica{
 // elect starts a new leader from a snapshot of the state.
 func (w *world) elect() {
 	data, err := json.Marshal(w.state)
-	if w.state = new(State); err != nil || json.Unmarshal(data, w.state) != nil {
+	if w.state = new(state.State); err != nil || json.Unmarshal(data, w.state) != nil {
 		w.t.Fatalf("the snapshot does not survive encoding: %v", err)
 	}
 	w.planner = NewPlanner(w.state, w.options, w.now)
@@ -400,7 +401,7 @@ func (w *world) catchUp(r *replica, id cluster.ShardID) {
 }
 
 // logOpenings gives the members of each epoch that c opens its table and its opening entry.
-func (w *world) logOpenings(c *Change) {
+func (w *world) logOpenings(c *state.Change) {
 	for _, record := range c.Shards {
 		config, id := &record.Config, record.Config.Shard
 		if !config.Open || w.config(id).LastOpened() == config.Epoch {
@@ -467,7 +468,7 @@ func (w *world) gather(r *replica, id cluster.ShardID, a *cluster.Assembly) {
 }
 
 // commit applies the result of Plan or of a command.
-func (w *world) commit(c *Change, err error) {
+func (w *world) commit(c *state.Change, err error) {
 	w.t.Helper()
 	if err != nil {
 		w.t.Fatal(err)
@@ -490,7 +491,7 @@ func (w *world) commit(c *Change, err error) {
 }
 
 // check holds one shard's step against the safety rules.
-func (w *world) check(old, next *ShardRecord) error {
+func (w *world) check(old, next *state.ShardRecord) error {
 	from, to, id := &old.Config, &next.Config, next.Config.Shard
 	if len(to.Drop) > 0 && (!next.Config.Whole(w.state.Settings().Replicas) || slices.ContainsFunc(to.Drop, func(p cluster.Peer) bool { return indexOf(to.Members, p.Node) >= 0 })) {
 		return fmt.Errorf("a drop order for a member, or before the chain is whole")

@@ -1,12 +1,9 @@
-package plan
+package state
 
 import (
-	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
@@ -15,25 +12,6 @@ import (
 
 // ErrOutdated is Apply's answer to a Change that was made from another version.
 var ErrOutdated = errors.New("the change was made from another version of the state")
-
-// Change is everything that was decided in one step.
-type Change struct {
-	Format int `json:"format"`
-	// Base is the version that the decisions were made from.
-	Base   cluster.MapVersion `json:"base"`
-	Nodes  []*NodeRecord      `json:"nodes,omitempty"`
-	Shards []*ShardRecord     `json:"shards,omitempty"`
-	// Clock is the service's own, on which grace periods run.
-	Clock time.Duration `json:"clock_ns,omitempty"`
-	// Behind, if not empty, says how a node has shown that the state is out of date.
-	Behind string `json:"behind,omitempty"`
-	// Forked, if not nil, lists in order all shards that a halted service closes. It needs level 2.
-	Forked []cluster.ShardID `json:"forked,omitempty"`
-	// Rebuild, if not nil, begins a generation. Nodes and Shards are then all that there is.
-	Rebuild *cluster.Binding `json:"rebuild,omitempty"`
-	// Levels raise the state's, where they are higher.
-	Levels release.Levels `json:"levels,omitzero"`
-}
 
 // State is the replicated state of the membership service. Its JSON form is
 // the snapshot format.
@@ -247,119 +225,21 @@ func (s *State) RemovedAt(name cluster.NodeName) cluster.MapVersion {
 // NodeCount counts the nodes, removed ones included.
 func (s *State) NodeCount() int { return len(s.nodes.latest) }
 
-type snapshot struct {
-	Format int `json:"format"`
-	cluster.Binding
-	Version cluster.MapVersion        `json:"version"`
-	Levels  release.Levels            `json:"levels,omitzero"`
-	Clock   time.Duration             `json:"clock_ns,omitempty"`
-	Behind  string                    `json:"behind,omitempty"`
-	Forked  []cluster.ShardID         `json:"forked,omitempty"`
-	Nodes   []versioned[*NodeRecord]  `json:"nodes"`
-	Shards  []versioned[*ShardRecord] `json:"shards"`
-	Pasts   map[cluster.ShardID]Past  `json:"pasts,omitempty"`
+// ShardCount counts the founders and the shards that were added.
+func (s *State) ShardCount() int {
+	if first := s.Shard(0); first != nil {
+		return max(s.Settings().Shards, first.Config.Count)
+	}
+	return s.Settings().Shards
 }
 
-// MarshalJSON encodes a snapshot. Equal states give equal bytes.
-func (s *State) MarshalJSON() ([]byte, error) { return s.Snapshot()() }
+// ErrBehind refuses everything but a rebuild, once a node has known more than the service.
+var ErrBehind = errors.New("the membership service is older than the nodes' folders, and orders nothing until an operator runs `catena rebuild-membership`")
 
-// Snapshot returns a function that encodes the state as it is now. Another goroutine may call that.
-func (s *State) Snapshot() func() ([]byte, error) {
-	pasts := make(map[cluster.ShardID]Past, len(s.pasts))
-	for id, p := range s.pasts {
-		pasts[id] = slices.Clone(p)
+// Found gives a state the settings that its cluster was founded with, unless a rebuild has given it the nodes'.
+// A snapshot of protocol 2 or earlier may have the AwaitRestore of whichever member wrote it.
+func (s *State) Found(settings cluster.Settings) {
+	if s.binding.Generation == 0 {
+		s.binding.Settings = settings
 	}
-	snap := snapshot{formatAt(s.levels.Pinned), s.binding, s.version, s.levels, s.clock, s.behind, s.forked, s.nodes.after(0), s.shards.after(0), pasts}
-	return func() ([]byte, error) { return json.Marshal(snap) }
-}
-
-// UnmarshalJSON replaces s with a snapshot. A Planner of s must be made anew.
-func (s *State) UnmarshalJSON(data []byte) error {
-	var snap snapshot
-	err := json.Unmarshal(data, &snap)
-	// Another format may fail to decode, and then its number is the better message.
-	if err := cmp.Or(CheckFormat("snapshot", snap.Format), err, CheckSettings(snap.Settings)); err != nil {
-		return err
-	}
-	next := State{binding: snap.Binding, version: snap.Version, levels: snap.Levels, clock: snap.Clock, behind: snap.Behind, forked: snap.Forked, pasts: snap.Pasts}
-	for _, n := range snap.Nodes {
-		if n.Record == nil || !next.nodes.accepts(n.Version, snap.Version) {
-			return errors.New("the membership snapshot holds a damaged node record")
-		}
-		next.putNode(n.Record, n.Version)
-	}
-	for _, r := range snap.Shards {
-		if r.Record == nil || int(r.Record.Config.Shard) >= max(snap.Settings.Shards, r.Record.Config.Count) || !next.shards.accepts(r.Version, snap.Version) ||
-			!next.pasts[r.Record.Config.Shard].leadsTo(r.Record.Config.Epoch) {
-			return errors.New("the membership snapshot holds a damaged shard record")
-		}
-		next.putShard(r.Record.upgraded(snap.Format), r.Version)
-	}
-	if n := len(next.shards.latest); next.Shard(0) == nil || n != next.ShardCount() {
-		return fmt.Errorf("the membership snapshot holds %d of %d shards", n, next.ShardCount())
-	}
-	*s = next
-	return nil
-}
-
-type versioned[R any] struct {
-	Version cluster.MapVersion `json:"version"`
-	Record  R                  `json:"record"`
-}
-
-// history holds the newest record of each key, in the order of their versions.
-type history[K, R comparable] struct {
-	// log holds a zero record where a later one has replaced it.
-	log    []versioned[R]
-	keys   []K
-	latest map[K]int
-}
-
-func (h *history[K, R]) get(key K) (record R) {
-	if i, ok := h.latest[key]; ok {
-		record = h.log[i].Record
-	}
-	return record
-}
-
-// accepts reports whether a record of version v may be put next.
-func (h *history[K, R]) accepts(v, newest cluster.MapVersion) bool {
-	return 0 < v && v <= newest && (len(h.log) == 0 || h.log[len(h.log)-1].Version <= v)
-}
-
-func (h *history[K, R]) put(key K, record R, v cluster.MapVersion) {
-	var replaced R
-	if h.latest == nil {
-		h.latest = map[K]int{}
-	}
-	if i, ok := h.latest[key]; ok {
-		h.log[i].Record = replaced
-	}
-	h.latest[key] = len(h.log)
-	h.log, h.keys = append(h.log, versioned[R]{v, record}), append(h.keys, key)
-	if len(h.log) <= 2*len(h.latest) {
-		return
-	}
-	n := 0
-	for i, e := range h.log {
-		if e.Record != replaced {
-			h.log[n], h.keys[n], h.latest[h.keys[i]] = e, h.keys[i], n
-			n++
-		}
-	}
-	clear(h.log[n:])
-	h.log, h.keys = h.log[:n], h.keys[:n]
-}
-
-func (h *history[K, R]) after(since cluster.MapVersion) []versioned[R] {
-	var replaced R
-	first := sort.Search(len(h.log), func(i int) bool { return h.log[i].Version > since })
-	return slices.DeleteFunc(slices.Clone(h.log[first:]), func(e versioned[R]) bool { return e.Record == replaced })
-}
-
-func (h *history[K, R]) recordsAfter(since cluster.MapVersion) (records []R) {
-	for _, e := range h.after(since) {
-		records = append(records, e.Record)
-	}
-	return records
 }

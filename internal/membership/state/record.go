@@ -1,7 +1,8 @@
-package plan
+package state
 
 import (
 	"slices"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 )
@@ -27,7 +28,7 @@ type NodeRecord struct {
 	Removed bool `json:"removed,omitempty"`
 	// Namesakes has the last runs of the earlier nodes of this name, which were removed.
 	Namesakes []cluster.RunID `json:"namesakes,omitempty"`
-	// Roots has a run of each folder that was the node's when it was first set. See mayBeRemoved.
+	// Roots has a run of each folder that was the node's when it was first set. It tells the node from a removed one of its name.
 	Roots []cluster.RunID `json:"roots,omitempty"`
 	// Clones has a run of each folder that was seen to be a copy, oldest first.
 	Clones []cluster.RunID `json:"clones,omitempty"`
@@ -87,11 +88,11 @@ type ShardRecord struct {
 	Rebuilt bool `json:"rebuilt,omitempty"`
 	// Unconfirmed is set from a restart of the whole service until the members have shown that the record is the newest, or the next chain.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
-	// Resumed is the version at which the shard last went on from folders alone, or on an operator's word. See forks.go.
+	// Resumed is the version at which the shard last went on from folders alone, or on an operator's word.
 	Resumed cluster.MapVersion `json:"resumed,omitzero"`
 	// ForfeitsSeen is the newest word in Report.Forfeited when an operator last ended the warning.
 	ForfeitsSeen uint64 `json:"forfeits_seen,omitzero"`
-	// ForcedAt is the seal at which a recovery last came to rest on an operator's word. See forced.
+	// ForcedAt is the seal at which a recovery last came to rest on an operator's word. See Forced.
 	ForcedAt cluster.Epoch `json:"forced_at,omitzero"`
 	Rifts    Rifts         `json:"rifts,omitempty"`
 	// Passed has, for each node, the last run that has shown a copy with no write in them.
@@ -112,12 +113,6 @@ func (r *ShardRecord) LastOpenMembers() []cluster.Member {
 // Forced reports whether a recovery since the last open epoch has rested on an operator's word. Later seals
 // are then forced too, whoever answers, since they may go on from the copy that it assembled.
 func (r *ShardRecord) Forced() bool { return r.ForcedAt > r.Config.LastOpened() }
-
-// beginEra has versions go on above all that the shard can have issued.
-func beginEra(r *ShardRecord) {
-	r.Config.Era = r.Config.Era.Next(r.Config.Epoch)
-	doubtRanges(r)
-}
 
 // IsHome reports whether the node should hold the shard.
 func (r *ShardRecord) IsHome(name cluster.NodeName) bool { return slices.Contains(r.Home, name) }
@@ -149,76 +144,20 @@ func (r *ShardRecord) Concerned() []cluster.NodeName {
 	return slices.Compact(names)
 }
 
-// rememberCopy has every seal ask a node that may have a copy, until the chain is whole.
-func rememberCopy(r *ShardRecord, peer cluster.Peer) {
-	if indexOf(r.Former, peer.Node) < 0 {
-		r.Former = append(slices.Clip(r.Former), cluster.Member{Peer: peer, Role: cluster.Joiner})
-	}
+// Absence says since when a home node has not been a full member, on the service's clock. Only a
+// promotion ends it, and not that of a node which keeps failing, so flapping does not restart the grace period.
+type Absence struct {
+	Node  cluster.NodeName `json:"node"`
+	Since time.Duration    `json:"since_ns"`
 }
 
-// nextEpoch returns the record of the following epoch. With no members it is a seal.
-func nextEpoch(r *ShardRecord, members []cluster.Member) *ShardRecord {
-	next := *r
-	next.Config = cluster.Config{
-		Shard: r.Config.Shard, Epoch: max(r.Config.Epoch+1, r.Config.Origin+1, r.Rifts.Until()), Follows: r.Config.LastOpened(), Era: r.Config.Era, LostIn: r.Config.LostIn,
-		Origin: r.Config.Origin, Switches: r.Config.Switches, LastFrozen: r.Config.LastFrozen, LastCeded: r.Config.LastCeded, Members: members, Late: r.Config.Late,
-		Ranges: r.Config.Ranges, Count: r.Config.Count, Doubt: r.Config.Doubt, Spell: r.Config.Spell, SpellIn: r.Config.SpellIn,
+// AbsenceOf returns a home node's absence, and whether its grace period has begun.
+func (r *ShardRecord) AbsenceOf(name cluster.NodeName) (Absence, bool) {
+	if i := slices.IndexFunc(r.Away, func(a Absence) bool { return a.Node == name }); i >= 0 {
+		return r.Away[i], true
 	}
-	if r.Config.Origin == 0 && r.Config.Epoch.Generation() > 0 {
-		next.Config.Origin = r.Config.Epoch
-	}
-	if r.Config.Open {
-		next.Evidence, next.Reach = Evidence{}, cluster.Position{}
-		if r.Evidence.Committed.Epoch == r.Config.Epoch {
-			next.Evidence.Committed = r.Evidence.Committed
-		}
-	}
-	if r.Unconfirmed && len(members) > 0 {
-		stepAside(&next, &r.Config)
-	}
-	next.LastOpen = r.LastOpenMembers()
-	next.Former = slices.Clone(r.Former)
-	left := slices.Clone(r.Config.Members)
-	for _, p := range r.Config.Drop {
-		left = append(left, cluster.Member{Peer: p, Role: cluster.Joiner})
-	}
-	if recovery := r.Config.Recovery; recovery != nil && recovery.Assembly != nil {
-		left = append(left, cluster.Member{Peer: recovery.Assembly.Assembler, Role: cluster.Joiner})
-	}
-	for _, m := range left {
-		i := indexOf(next.Former, m.Node)
-		switch {
-		case slices.Contains(members, m):
-		case i < 0:
-			next.Former = append(next.Former, m)
-		case m.Role == cluster.Full:
-			next.Former[i] = m
-		}
-	}
-	next.Former = slices.DeleteFunc(next.Former, func(m cluster.Member) bool { return isFull(members, m.Node) })
-	return &next
+	return Absence{}, false
 }
 
-func indexOf(members []cluster.Member, name cluster.NodeName) int {
-	return slices.IndexFunc(members, func(m cluster.Member) bool { return m.Node == name })
-}
-
-func isFull(members []cluster.Member, name cluster.NodeName) bool {
-	i := indexOf(members, name)
-	return i >= 0 && members[i].Role == cluster.Full
-}
-
-func countFull(members []cluster.Member) int {
-	n := 0
-	for _, m := range members {
-		if m.Role == cluster.Full {
-			n++
-		}
-	}
-	return n
-}
-
-// sameMembers reports whether two chains differ at most in their order.
-func sameMembers(a, b []cluster.Member) bool {
-	return len(a) == len(b) && !slices.ContainsFunc(a, func(m cluster.Member) bool { return !slices.Contains(b, m) })
-}
+// HasWord reports whether an operator's permission to recover stands.
+func (r *ShardRecord) HasWord() bool { return r.AcceptLoss || len(r.Without) > 0 }

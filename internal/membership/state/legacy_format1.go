@@ -1,25 +1,8 @@
-package plan
+package state
 
 import (
-	"fmt"
-
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 )
-
-// Format is the version of the JSON forms of State and Change that is written. All earlier ones are read.
-const Format = 2
-
-// formatAt is that of a change which pins the level, and of all later snapshots. Only its number differs.
-func formatAt(pinned release.Level) int { return Format + int(pinned) }
-
-// CheckFormat says why a change or a snapshot of that format cannot be read.
-func CheckFormat(what string, format int) error {
-	if newest := formatAt(release.Highest); format < 1 || format > newest {
-		return fmt.Errorf("membership %s format %d is unknown: this version reads formats 1 to %d", what, format, newest)
-	}
-	return nil
-}
 
 // format1 is what a shard's record had in place of its rifts: the histories that forced recoveries chose. In each the seal owns all after the end.
 type format1 struct {
@@ -57,3 +40,13 @@ func (r *ShardRecord) upgraded(format int) *ShardRecord {
 	next.ForgetDiscards()
 	return &next
 }
+
+// Tracing says whether a shard of format 1 has yet taken its rifts from its table, which its next recovery does.
+// It is empty in a shard that had no record of format 1, or whose record release 0.5.0 upgraded.
+type Tracing string
+
+// The stages of tracing.
+const (
+	TracingDue  Tracing = "due"
+	TracingDone Tracing = "done"
+)

@@ -1,4 +1,4 @@
-package plan
+package state
 
 import (
 	"bytes"
@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 	"testing"
+
+	"example.com/catena/internal/base/cluster"
 )
 
 // The file has a snapshot, the changes after it, and the snapshot that they led to, as the last release with format 1 wrote them.
@@ -31,7 +33,7 @@ func TestRecordsOfFormat1KeepTheirRecoveries(t *testing.T) {
 	if other := replayed.Shard(0); !bytes.Equal(encode(t, r), encode(t, other)) {
 		t.Errorf("the snapshot gives %+v, and the changes %+v", r, other)
 	}
-	if !slices.Equal(r.Rifts, Rifts{{End: entry(1, 101), Until: 3}}) || !r.IsLate("n0003") || !r.Alarmed("n0003") {
+	if !slices.Equal(r.Rifts, Rifts{{End: cluster.Position{Epoch: 1, Seq: 101}, Until: 3}}) || !r.IsLate("n0003") || !r.Alarmed("n0003") {
 		t.Errorf("the recovery is forgotten: %+v", r)
 	}
 	if a := r.Alarms[0]; a.Unwanted || a.Discard || len(r.Config.Discard) > 0 {
