@@ -41,7 +41,9 @@ func run(m *testing.M) error {
 	defer os.RemoveAll(dir)
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	shared, err = testcluster.Start(ctx, testcluster.Options{Binary: binary, Dir: dir, Settings: launch.Settings{Nodes: 4, Shards: 4}})
+	shared, err = testcluster.Start(ctx, testcluster.Options{
+		Binary: binary, Dir: dir, Settings: launch.Settings{Nodes: 4, Shards: 4}, MemberFlags: testcluster.PatientService,
+	})
 	if err != nil {
 		return err
 	}
