@@ -13,7 +13,7 @@ import (
 
 const remindEvery = protocol.UnreadTimeout / 10
 
-// turn keeps reminders off a stream whose scan has begun.
+// turn keeps reminders off a connection whose scan has begun.
 type turn struct {
 	sync.Mutex
 	begun bool
@@ -25,7 +25,7 @@ func (t *turn) begin() {
 	t.begun = true
 }
 
-// keepWanted reminds the part's head until the scan begins or the stream fails. The scan reports such a failure.
+// keepWanted reminds the part's head until the scan begins or the connection fails. The scan reports such a failure.
 func (p *Part) keepWanted() {
 	time.AfterFunc(remindEvery, func() {
 		p.turn.Lock()

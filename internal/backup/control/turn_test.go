@@ -13,7 +13,7 @@ import (
 	"example.com/catena/internal/storage/store"
 )
 
-// waitingPart returns a part of a cut, and its head's end of the stream.
+// waitingPart returns a part of a cut, and its head's end of the connection.
 func waitingPart(t *testing.T) (*Part, *protocol.Conn) {
 	ours, theirs := net.Pipe()
 	p := &Part{PartInfo: protocol.PartInfo{Speaks: protocol.Speaks{Format: format.Newest}}, Conn: protocol.NewConn(ours, 0), left: func(context.Context) bool { return false }}

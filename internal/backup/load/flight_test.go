@@ -13,8 +13,8 @@ import (
 
 func TestStepsThatShareASlowLinkAllArrive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// Alone on the link a step takes 250 ms, and among all lanes 16 s.
-		const lanes, steps, pieces, perPiece = 64, 5, 25, 10 * time.Millisecond
+		// Alone on the link a step takes 250 ms, and among all streams 16 s.
+		const streams, steps, pieces, perPiece = 64, 5, 25, 10 * time.Millisecond
 		var sharing, timeOuts atomic.Int64
 		send := func() error {
 			sharing.Add(1)
@@ -30,9 +30,9 @@ func TestStepsThatShareASlowLinkAllArrive(t *testing.T) {
 		}
 		f := NewFlight()
 		var all sync.WaitGroup
-		for range lanes {
+		for range streams {
 			all.Go(func() {
-				for sent := 0; sent < steps && timeOuts.Load() <= 2*lanes; {
+				for sent := 0; sent < steps && timeOuts.Load() <= 2*streams; {
 					if f.Run(MaxBatch, send) == nil {
 						sent++
 					}

@@ -22,16 +22,16 @@ const (
 	MaxBatch    = 1 << 20
 )
 
-// lane carries the records of one of the backup's shards to one of the
+// stream carries the records of one of the backup's shards to one of the
 // cluster's. Their order is that of the file, so a count says where to resume.
-type lane struct {
+type stream struct {
 	// seen counts the records so far. The shard has the first skip of them from an earlier run.
 	seen, skip uint64
 	filling    batch
 	full       chan batch
 }
 
-// batch has the records of a lane that follow the first after, up to number through.
+// batch has the records of a stream that follow the first after, up to number through.
 type batch struct {
 	after, through uint64
 	records        []byte
@@ -43,10 +43,10 @@ type Plan struct {
 	// Names has the shards that know the restore by another name.
 	Names  map[cluster.ShardID]string `json:",omitempty"`
 	Source cluster.ShardID
-	// Owners stays as it is throughout a restore, since counts say where a lane resumes.
+	// Owners stays as it is throughout a restore, since counts say where a stream resumes.
 	Owners    cluster.Owners
 	BatchSize int
-	// Seen counts each lane's rows in the pieces before, and Skip those that its shard had when this run began.
+	// Seen counts each stream's rows in the pieces before, and Skip those that its shard had when this run began.
 	Seen, Skip RowCounts
 }
 
@@ -61,29 +61,29 @@ type loader struct {
 	*Plan
 	take    Stepper
 	senders *errgroup.Group
-	lanes   map[cluster.ShardID]*lane
+	streams map[cluster.ShardID]*stream
 
 	// Records of one partition are mostly adjacent.
 	partition string
-	current   *lane
+	current   *stream
 }
 
 // load returns what Seen is for the next piece. path is for people.
 func (p *Plan) load(ctx context.Context, path string, file io.Reader, want format.Counts, take Stepper) (RowCounts, error) {
 	senders, ctx := errgroup.WithContext(ctx)
-	l := &loader{Plan: p, take: take, senders: senders, lanes: map[cluster.ShardID]*lane{}}
+	l := &loader{Plan: p, take: take, senders: senders, streams: map[cluster.ShardID]*stream{}}
 	err := format.ReadBlocks(file, func(block []byte) error {
 		return format.Records(block, func(record *store.Row, encoded []byte) error { return l.add(ctx, record, encoded) })
 	})
 	var records uint64
 	seen := RowCounts{}
 	maps.Copy(seen, p.Seen)
-	for target, ln := range l.lanes {
+	for target, st := range l.streams {
 		if err == nil {
-			err = ln.flush(ctx)
+			err = st.flush(ctx)
 		}
-		close(ln.full)
-		records, seen[target] = records+ln.seen-seen[target], ln.seen
+		close(st.full)
+		records, seen[target] = records+st.seen-seen[target], st.seen
 	}
 	if err == nil && records != want.Rows() {
 		err = fmt.Errorf("it has %d records, and the manifest says %d", records, want.Rows())
@@ -97,48 +97,48 @@ func (p *Plan) load(ctx context.Context, path string, file io.Reader, want forma
 func (l *loader) add(ctx context.Context, record *store.Row, encoded []byte) error {
 	if string(record.Partition) != l.partition {
 		l.partition = string(record.Partition)
-		l.current = l.laneTo(ctx, l.Owners.Locate(cluster.HashOf(l.partition)))
+		l.current = l.streamTo(ctx, l.Owners.Locate(cluster.HashOf(l.partition)))
 	}
-	ln := l.current
-	if ln.seen++; ln.seen <= ln.skip {
+	st := l.current
+	if st.seen++; st.seen <= st.skip {
 		return nil
 	}
-	ln.filling.through, ln.filling.records = ln.seen, append(ln.filling.records, encoded...)
-	if len(ln.filling.records) < l.BatchSize {
+	st.filling.through, st.filling.records = st.seen, append(st.filling.records, encoded...)
+	if len(st.filling.records) < l.BatchSize {
 		return nil
 	}
-	return ln.flush(ctx)
+	return st.flush(ctx)
 }
 
-func (ln *lane) flush(ctx context.Context) error {
-	if len(ln.filling.records) == 0 {
+func (st *stream) flush(ctx context.Context) error {
+	if len(st.filling.records) == 0 {
 		return nil
 	}
 	select {
-	case ln.full <- ln.filling:
-		ln.filling = batch{after: ln.seen, records: make([]byte, 0, min(cap(ln.filling.records), 2*MaxBatch))}
+	case st.full <- st.filling:
+		st.filling = batch{after: st.seen, records: make([]byte, 0, min(cap(st.filling.records), 2*MaxBatch))}
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
 }
 
-func (l *loader) laneTo(ctx context.Context, target cluster.ShardID) *lane {
-	if ln := l.lanes[target]; ln != nil {
-		return ln
+func (l *loader) streamTo(ctx context.Context, target cluster.ShardID) *stream {
+	if st := l.streams[target]; st != nil {
+		return st
 	}
 	seen, skip := l.Seen[target], l.Skip[target]
-	ln := &lane{seen: seen, skip: skip, filling: batch{after: max(seen, skip)}, full: make(chan batch)}
-	l.lanes[target] = ln
+	st := &stream{seen: seen, skip: skip, filling: batch{after: max(seen, skip)}, full: make(chan batch)}
+	l.streams[target] = st
 	l.senders.Go(func() error {
-		for b := range ln.full {
+		for b := range st.full {
 			if err := l.send(ctx, target, b); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	return ln
+	return st
 }
 
 func (l *loader) send(ctx context.Context, target cluster.ShardID, b batch) error {

@@ -21,13 +21,13 @@ import (
 
 // Both paths take the parameter "shard", and are served by that shard's head.
 const (
-	// CutPath is a stream of messages. It also takes "hold_ms", and in "keep" the name of a cut that all replicas are to keep.
+	// CutPath is a connection that carries messages. It also takes "hold_ms", and in "keep" the name of a cut that all replicas are to keep.
 	CutPath = "/admin/v1/cut"
 	// RestorePath takes a POST of what store.EncodeStep returns, and answers with a RestoreAnswer.
 	RestorePath = "/admin/v1/restore"
 )
 
-// Any node serves these streams, from level 1 on.
+// Any node serves these connections.
 const (
 	// KeepPath takes any number of kindCall with a reminder, and answers each with a list of HeldCut.
 	KeepPath = "/admin/v1/kept-cuts"

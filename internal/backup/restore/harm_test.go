@@ -104,7 +104,7 @@ func ReplayWithoutOpening(t *testing.T, c *control.Cluster, dir string, at time.
 	succeed(t, r.advance(ctx, before, end.Number))
 }
 
-// TakeOver leaves the draft as a successor does that is interrupted.
+// TakeOver leaves the progress as a successor does that is interrupted.
 func TakeOver(t *testing.T, dir string) {
 	const name = "unfinished"
 	file, err := target.Read(t.Context(), target.Folder(dir), name)

@@ -69,13 +69,13 @@ func (s *site) awaitNoCuts() {
 	})
 }
 
-// awaitDraft returns the first group of a pattern, once the draft matches it.
-func awaitDraft(t *testing.T, dir, pattern string) string {
+// awaitProgress returns the first group of a pattern, once the progress matches it.
+func awaitProgress(t *testing.T, dir, pattern string) string {
 	t.Helper()
 	var found [][]byte
-	eventually(t, "the draft has "+pattern, func() bool {
-		draft, _ := os.ReadFile(filepath.Join(dir, "unfinished"))
-		found = regexp.MustCompile(pattern).FindSubmatch(draft)
+	eventually(t, "the progress has "+pattern, func() bool {
+		progress, _ := os.ReadFile(filepath.Join(dir, "unfinished"))
+		found = regexp.MustCompile(pattern).FindSubmatch(progress)
 		return found != nil
 	})
 	return string(found[1])
@@ -217,7 +217,7 @@ func TestAnotherReplicaTakesOverAmongTheExpiringIDs(t *testing.T) {
 	stop()
 	want, dir := old.records(), filepath.Join(t.TempDir(), "backup")
 	first := old.spawn("backup", dir, "--rate", "50KiB")
-	copy := awaitDraft(t, dir, `"copy":"(\w+)"`)
+	copy := awaitProgress(t, dir, `"copy":"(\w+)"`)
 	first.end(syscall.SIGINT)
 	for _, node := range old.Nodes() {
 		if len(cutsOf(node, copy)) > 0 {
@@ -251,7 +251,7 @@ func TestABackupStartsAgainOnlyIfItsCutIsOfNoUse(t *testing.T) {
 	} {
 		dir := filepath.Join(t.TempDir(), "backup")
 		first := old.spawn("backup", dir, "--rate", "20KiB")
-		piece := awaitDraft(t, dir, aPiece)
+		piece := awaitProgress(t, dir, aPiece)
 		if notes := first.end(syscall.SIGINT); !strings.Contains(notes, "Run the same command") {
 			t.Errorf("an interrupted backup said %s", notes)
 		}

@@ -15,8 +15,8 @@ func TestABackupThatWasTakenOverLeavesTheCutToItsSuccessor(t *testing.T) {
 	s, dir := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}), filepath.Join(t.TempDir(), "backup")
 	fill(s, 2)
 	first := s.spawn("backup", dir, "--rate", "20KiB")
-	awaitDraft(t, dir, aPiece)
-	// The command may be about to replace the draft.
+	awaitProgress(t, dir, aPiece)
+	// The command may be about to replace the progress.
 	eventually(t, "the first command has seen a successor", func() bool {
 		restore.TakeOver(t, dir)
 		return first.State() != nil

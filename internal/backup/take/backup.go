@@ -47,7 +47,7 @@ func Backup(ctx context.Context, c *control.Cluster, o format.Options) (*format.
 	if err = b.whileSaving(ctx, b.run); err == nil {
 		err = b.complete(ctx)
 	}
-	cut, m := b.draft.Cut, b.draft.Manifest
+	cut, m := b.progress.Cut, b.progress.Manifest
 	if err != nil && b.leave(ctx) {
 		return nil, fmt.Errorf("%w\nThe backup is not finished. Run the same command within an hour, and it carries on from here", err)
 	}
@@ -60,17 +60,17 @@ func Backup(ctx context.Context, c *control.Cluster, o format.Options) (*format.
 }
 
 func (b *backup) run(ctx context.Context) error {
-	if b.draft.Cut != "" {
+	if b.progress.Cut != "" {
 		if because, err := b.outdated(ctx); err != nil {
 			return err
 		} else if because == "" {
-			fmt.Fprintf(b.Progress, "carrying on with the backup as of %s\n", b.draft.Manifest.Taken.Format(time.RFC3339))
+			fmt.Fprintf(b.Progress, "carrying on with the backup as of %s\n", b.progress.Manifest.Taken.Format(time.RFC3339))
 		} else if err := b.startOver(ctx, because); err != nil {
 			return err
 		}
 	}
 	for cuts := 1; ; cuts++ {
-		if b.draft.Cut == "" {
+		if b.progress.Cut == "" {
 			if err := b.takeCut(ctx); err != nil {
 				return err
 			}
@@ -85,7 +85,7 @@ func (b *backup) run(ctx context.Context) error {
 	}
 }
 
-// outdated says why the draft of an earlier command is of no use, if that is so.
+// outdated says why the progress of an earlier command is of no use, if that is so.
 func (b *backup) outdated(ctx context.Context) (because string, _ error) {
 	if time.Since(b.left) > protocol.CutLife {
 		return "the unfinished backup was left over an hour ago", nil
@@ -101,7 +101,7 @@ func (b *backup) outdated(ctx context.Context) (because string, _ error) {
 	err = b.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
 		var now protocol.RestoreAnswer
 		err := b.Post(ctx, client, shard, nil, &now)
-		if now.Frozen && (int(shard) >= len(b.draft.Shards) || b.draft.Shards[shard].FrozenBy != now.Switches) {
+		if now.Frozen && (int(shard) >= len(b.progress.Shards) || b.progress.Shards[shard].FrozenBy != now.Switches) {
 			frozen.Store(true)
 		}
 		return err
@@ -114,7 +114,7 @@ func (b *backup) outdated(ctx context.Context) (because string, _ error) {
 
 func (b *backup) startOver(ctx context.Context, because string) error {
 	fmt.Fprintf(b.Progress, "starting again from a new cut, because %s\n", because)
-	cut := b.draft.Cut
+	cut := b.progress.Cut
 	err := b.clear(ctx)
 	if err == nil {
 		b.ReleaseCut(ctx, protocol.Reminder{Name: cut})
@@ -144,10 +144,10 @@ func (b *backup) takeCut(ctx context.Context) error {
 		b.ReleaseCut(ctx, protocol.Reminder{Name: name})
 		return err
 	}
-	b.with(func(d *draft) {
+	b.with(func(d *savedProgress) {
 		d.Cut, d.Manifest = name, m
 		for _, part := range cut.Parts {
-			if d.Shards = append(d.Shards, shardDraft{}); part.Access.IsFrozen() {
+			if d.Shards = append(d.Shards, shardProgress{}); part.Access.IsFrozen() {
 				d.Shards[part.Shard].FrozenBy = part.Switches
 			}
 		}
@@ -156,10 +156,10 @@ func (b *backup) takeCut(ctx context.Context) error {
 }
 
 func (b *backup) copyAll(ctx context.Context) error {
-	holders := b.WatchHolders(ctx, b.draft.Cut, b.draft.Manifest, b.isSaved)
+	holders := b.WatchHolders(ctx, b.progress.Cut, b.progress.Manifest, b.isSaved)
 	defer holders.Close()
 	b.finished.Store(0)
-	shards, atOnce := len(b.draft.Shards), b.Parallel
+	shards, atOnce := len(b.progress.Shards), b.Parallel
 	if _, shared := b.Target.(target.Shared); shared {
 		atOnce *= len(holders.Nodes)
 	}
@@ -178,8 +178,8 @@ func (b *backup) copyAll(ctx context.Context) error {
 
 func (b *backup) copyShard(ctx context.Context, holders *control.Holders, shard cluster.ShardID) error {
 	var content []byte
-	// Only this goroutine changes the shard's part of the draft.
-	for state, failures := &b.draft.Shards[shard], map[*control.Holder]int{}; !state.Done; {
+	// Only this goroutine changes the shard's part of the progress.
+	for state, failures := &b.progress.Shards[shard], map[*control.Holder]int{}; !state.Done; {
 		var w protocol.Written
 		err := b.Persist(ctx, func() error {
 			from, err := holders.Choose(shard, state.Copy, failures)
@@ -208,7 +208,7 @@ func (b *backup) copyShard(ctx context.Context, holders *control.Holders, shard 
 
 // copyPiece uses content as its buffer.
 func (b *backup) copyPiece(ctx context.Context, shard cluster.ShardID, from control.Choice, content *[]byte) (w protocol.Written, err error) {
-	place, number := b.draft.turnTo(shard, from.Copy)
+	place, number := b.progress.turnTo(shard, from.Copy)
 	name := format.NewPieceName(shard, number)
 	j := &protocol.WriteJob{Shard: shard, Copy: from.Copy, From: place, Limit: min(cmp.Or(b.Rate/4, protocol.MaxPieceRows), protocol.MaxPieceRows)}
 	if j.Link, err = b.Link(ctx, http.MethodPut, name); err != nil {
@@ -227,7 +227,7 @@ func (b *backup) copyPiece(ctx context.Context, shard cluster.ShardID, from cont
 			return w, err
 		}
 	}
-	b.with(func(d *draft) { d.add(shard, from.Copy, number, name, w) })
+	b.with(func(d *savedProgress) { d.add(shard, from.Copy, number, name, w) })
 	return w, nil
 }
 

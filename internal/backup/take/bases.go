@@ -86,7 +86,7 @@ func (f *follower) takeBase(ctx context.Context, last *format.Entry) (format.Bas
 			file, err := f.BaseOptions(numbers[n-1]).Fetch(ctx, claimFile)
 			if err != nil {
 				return format.Base{}, err
-			} else if _, sound := decodeDraft(file); sound {
+			} else if _, sound := decodeProgress(file); sound {
 				number = numbers[n-1]
 			}
 		}

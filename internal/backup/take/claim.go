@@ -20,17 +20,17 @@ import (
 	"example.com/catena/internal/base/sleep"
 )
 
-// A command owns a target by saving its draft there again and again. Another takes over only once that has stopped.
+// A command owns a target by saving its progress there again and again. Another takes over only once that has stopped.
 // Time decides only who goes on, and two may both believe that they do. So a piece is deleted only where a file that is
 // created once shows that no manifest will list it: the manifest itself, or the fate of the piece's cut.
 
 const (
-	// claimFile has the draft, until the manifest is there.
+	// claimFile has the progress, until the manifest is there.
 	claimFile = "unfinished"
-	// A draft is saved once in savePause, or at savePace bytes a second if that is less often.
+	// Progress is saved once in savePause, or at savePace bytes a second if that is less often.
 	savePause = time.Second
 	savePace  = 1 << 20
-	// takeOverAfter is how long past two saves a draft must stay as it is.
+	// takeOverAfter is how long past two saves progress must stay as it is.
 	takeOverAfter = 8 * time.Second
 )
 
@@ -63,14 +63,14 @@ func saveEvery(file []byte) time.Duration {
 type claim struct {
 	format.Options
 	owner string
-	// left is when the command before this one last saved the draft.
+	// left is when the command before this one last saved the progress.
 	left time.Time
 	// saving is held while the file is read and written.
 	saving sync.Mutex
 
-	mu    sync.Mutex
-	draft *draft
-	// saved says which shards the target's draft calls done.
+	mu       sync.Mutex
+	progress *savedProgress
+	// saved says which shards the target's progress calls done.
 	saved []bool
 }
 
@@ -88,28 +88,28 @@ func claimTarget(ctx context.Context, o format.Options, id cluster.ID) (*claim, 
 		return nil, format.ErrNotEmpty(o.Target)
 	}
 	if !begun {
-		c.draft = &draft{Cluster: id, Owner: c.owner, Saved: time.Now()}
-		if err := c.Create(ctx, claimFile, c.draft.encode()); err != nil {
+		c.progress = &savedProgress{Cluster: id, Owner: c.owner, Saved: time.Now()}
+		if err := c.Create(ctx, claimFile, c.progress.encode()); err != nil {
 			return nil, err
 		}
 		return c, c.CheckExclusive(ctx, claimFile)
 	}
-	if c.draft, err = c.awaitSilence(ctx, id); err != nil {
+	if c.progress, err = c.awaitSilence(ctx, id); err != nil {
 		return nil, err
 	}
-	c.draft.Owner, c.left = c.owner, c.draft.Saved
-	if err := retry.Do(ctx, o.Patience, func() error { return o.Target.Put(ctx, claimFile, c.draft.encode()) }); err != nil {
+	c.progress.Owner, c.left = c.owner, c.progress.Saved
+	if err := retry.Do(ctx, o.Patience, func() error { return o.Target.Put(ctx, claimFile, c.progress.encode()) }); err != nil {
 		return nil, err
 	}
 	return c, c.CheckExclusive(ctx, claimFile)
 }
 
-func (c *claim) awaitSilence(ctx context.Context, id cluster.ID) (*draft, error) {
+func (c *claim) awaitSilence(ctx context.Context, id cluster.ID) (*savedProgress, error) {
 	first, err := c.Fetch(ctx, claimFile)
 	if err != nil {
 		return nil, err
 	}
-	d, ok := decodeDraft(first)
+	d, ok := decodeProgress(first)
 	if !ok || d.Cluster != id {
 		return nil, fmt.Errorf("%v is not empty: it has an unfinished backup that is damaged, or of another cluster or release", c.Target)
 	} else if d.Owner == "" {
@@ -130,11 +130,11 @@ func (c *claim) awaitSilence(ctx context.Context, id cluster.ID) (*draft, error)
 	return d, nil
 }
 
-// with lets use read or change the draft.
-func (c *claim) with(use func(*draft)) {
+// with lets use read or change the progress.
+func (c *claim) with(use func(*savedProgress)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	use(c.draft)
+	use(c.progress)
 }
 
 func (c *claim) isSaved(shard cluster.ShardID) bool {
@@ -149,18 +149,18 @@ func (c *claim) checkOwner(ctx context.Context) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if d, ok := decodeDraft(file); !ok || d.Owner != c.owner {
+	if d, ok := decodeProgress(file); !ok || d.Owner != c.owner {
 		return retry.Final(fmt.Errorf("%v was removed or emptied during the backup, or another command has taken it over", c.Target))
 	}
 	return nil
 }
 
-// hasSuccessor reports whether the target has another command's draft. That may need the same cut.
+// hasSuccessor reports whether the target has another command's progress. That may need the same cut.
 func (c *claim) hasSuccessor(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), retry.RoundPatience)
 	defer cancel()
 	file, err := target.Read(ctx, c.Target, claimFile)
-	d, ok := decodeDraft(file)
+	d, ok := decodeProgress(file)
 	return err == nil && ok && d.Owner != c.owner && d.Cut != ""
 }
 
@@ -175,13 +175,13 @@ func (c *claim) save(ctx context.Context) (next time.Duration, _ error) {
 		file     []byte
 		finished []bool
 	)
-	c.with(func(d *draft) {
+	c.with(func(d *savedProgress) {
 		d.Saved = time.Now()
 		file, finished = d.encode(), d.finished()
 	})
 	err := c.Target.Put(ctx, claimFile, file)
 	if err == nil {
-		c.with(func(*draft) { c.saved = finished })
+		c.with(func(*savedProgress) { c.saved = finished })
 	}
 	return saveEvery(file), err
 }
@@ -193,7 +193,7 @@ func (c *claim) saveNow(ctx context.Context) error {
 	})
 }
 
-// whileSaving runs work, and ends it if the draft can no longer be saved.
+// whileSaving runs work, and ends it if the progress can no longer be saved.
 func (c *claim) whileSaving(ctx context.Context, work func(context.Context) error) error {
 	working, fail := context.WithCancelCause(ctx)
 	var saver sync.WaitGroup
@@ -211,9 +211,9 @@ func (c *claim) whileSaving(ctx context.Context, work func(context.Context) erro
 	return work(working)
 }
 
-// missing returns one of the draft's pieces that is not among the names as it was written, if there is one.
+// missing returns one of the progress's pieces that is not among the names as it was written, if there is one.
 func (c *claim) missing(names map[string]int64) (name string) {
-	c.with(func(d *draft) {
+	c.with(func(d *savedProgress) {
 		for piece, size := range d.pieces() {
 			if names[piece] != size {
 				name = piece
@@ -229,15 +229,15 @@ func (c *claim) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listed := c.draft.pieces()
+	listed := c.progress.pieces()
 	maps.DeleteFunc(names, func(name string, _ int64) bool { return listed[name] > 0 || !leftovers.Has(name) })
 	return c.DeleteAll(ctx, names)
 }
 
 // clear forgets the cut, and deletes its pieces.
 func (c *claim) clear(ctx context.Context) error {
-	var old draft
-	c.with(func(d *draft) { old, *d = *d, draft{Cluster: d.Cluster, Owner: d.Owner} })
+	var old savedProgress
+	c.with(func(d *savedProgress) { old, *d = *d, savedProgress{Cluster: d.Cluster, Owner: d.Owner} })
 	if err := c.saveNow(ctx); err != nil || len(old.pieces()) == 0 {
 		return err
 	}
@@ -268,9 +268,9 @@ func (c *claim) complete(ctx context.Context) error {
 	if name := c.missing(names); name != "" {
 		return fmt.Errorf("%s was removed or changed during the backup", target.Path(c.Target, name))
 	}
-	if err := c.decide(ctx, c.draft.Cut, fateKept); err != nil {
+	if err := c.decide(ctx, c.progress.Cut, fateKept); err != nil {
 		return err
-	} else if err := c.Create(ctx, format.ManifestFile, c.draft.Manifest.Seal()); err != nil {
+	} else if err := c.Create(ctx, format.ManifestFile, c.progress.Manifest.Seal()); err != nil {
 		return err
 	}
 	if err := errors.Join(c.sweep(ctx), c.Target.Delete(ctx, claimFile)); err != nil {
@@ -283,14 +283,14 @@ func (c *claim) complete(ctx context.Context) error {
 func (c *claim) leave(ctx context.Context) (kept bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), retry.RoundPatience)
 	defer cancel()
-	if kept = len(c.draft.pieces()) > 0; !kept && c.clear(ctx) == nil {
-		// Other files need the draft beside them, or the next command would take them for someone else's.
+	if kept = len(c.progress.pieces()) > 0; !kept && c.clear(ctx) == nil {
+		// Other files need the progress beside them, or the next command would take them for someone else's.
 		if names, err := c.List(ctx); err == nil && len(names) == 1 {
 			_ = c.Target.Delete(ctx, claimFile) // or the next command takes it over
 			return false
 		}
 	}
-	c.draft.Owner = ""
+	c.progress.Owner = ""
 	if _, err := c.save(ctx); err != nil {
 		return kept && !retry.IsFinal(c.checkOwner(ctx))
 	}

@@ -30,16 +30,16 @@ func TestABackupThatWasTakenOverDeletesNothingOfItsSuccessors(t *testing.T) {
 	first, err := claimTarget(ctx, o, "cluster")
 	succeed(t, err)
 	piece := format.NewPieceName(0, 0)
-	first.draft.Cut, first.draft.Shards, first.draft.Manifest = "CUT", make([]shardDraft, 1), &format.Manifest{Format: format.PiecedFormat, Shards: make([]format.ShardFile, 1)}
-	first.draft.add(0, "", 0, piece, protocol.Written{Content: format.Content{Size: 1}, Last: true})
+	first.progress.Cut, first.progress.Shards, first.progress.Manifest = "CUT", make([]shardProgress, 1), &format.Manifest{Format: format.PiecedFormat, Shards: make([]format.ShardFile, 1)}
+	first.progress.add(0, "", 0, piece, protocol.Written{Content: format.Content{Size: 1}, Last: true})
 	succeed(t, folder.Put(ctx, piece, []byte{0}))
 
 	// The first command's save arrives after the second has finished, and so it seems to own the target again.
 	folder.meanwhile = func() {
 		second := &claim{Options: o, owner: "second"}
-		second.draft, _ = decodeDraft(first.draft.encode())
-		second.draft.Owner = second.owner
-		succeed(t, folder.Put(ctx, claimFile, second.draft.encode()))
+		second.progress, _ = decodeProgress(first.progress.encode())
+		second.progress.Owner = second.owner
+		succeed(t, folder.Put(ctx, claimFile, second.progress.encode()))
 		succeed(t, second.complete(ctx))
 	}
 	succeed(t, first.saveNow(ctx))

@@ -13,8 +13,8 @@ import (
 	"example.com/catena/internal/storage/store"
 )
 
-// draft is how far a backup has come. All the pieces that it lists are in the target.
-type draft struct {
+// savedProgress is how far a backup has come. All the pieces that it lists are in the target.
+type savedProgress struct {
 	Cluster cluster.ID `json:"cluster"`
 	// Owner names the command that is at work, if any.
 	Owner string    `json:"owner,omitempty"`
@@ -22,10 +22,10 @@ type draft struct {
 	// Cut is the name under which the nodes keep it. The rest is empty until there is one.
 	Cut      string           `json:"cut,omitempty"`
 	Manifest *format.Manifest `json:"manifest,omitempty"`
-	Shards   []shardDraft     `json:"shards,omitempty"`
+	Shards   []shardProgress  `json:"shards,omitempty"`
 }
 
-type shardDraft struct {
+type shardProgress struct {
 	// FrozenBy is the number of the switch that had the shard frozen at the cut, or zero.
 	FrozenBy uint64 `json:"frozen_by,omitzero"`
 	Done     bool   `json:"done,omitzero"`
@@ -38,7 +38,7 @@ type shardDraft struct {
 }
 
 // turnTo returns where a copy goes on, and the number of the piece that begins there.
-func (d *draft) turnTo(shard cluster.ShardID, copy string) (store.Cursor, int) {
+func (d *savedProgress) turnTo(shard cluster.ShardID, copy string) (store.Cursor, int) {
 	if s := &d.Shards[shard]; s.Copy != "" && s.Copy != copy {
 		return s.Portable, s.PortablePieces
 	}
@@ -46,7 +46,7 @@ func (d *draft) turnTo(shard cluster.ShardID, copy string) (store.Cursor, int) {
 }
 
 // add takes a piece from the place that turnTo gave. It replaces any from there on.
-func (d *draft) add(shard cluster.ShardID, copy string, number int, name string, w protocol.Written) {
+func (d *savedProgress) add(shard cluster.ShardID, copy string, number int, name string, w protocol.Written) {
 	s, f := &d.Shards[shard], &d.Manifest.Shards[shard]
 	if f.Pieces = f.Pieces[:number]; w.Size > 0 {
 		f.Pieces = append(f.Pieces, format.Piece{Name: name, Content: w.Content})
@@ -54,7 +54,7 @@ func (d *draft) add(shard cluster.ShardID, copy string, number int, name string,
 	d.Manifest.Level = max(d.Manifest.Level, w.Level)
 	switch {
 	case w.Last:
-		*s = shardDraft{FrozenBy: s.FrozenBy, Done: true}
+		*s = shardProgress{FrozenBy: s.FrozenBy, Done: true}
 		for _, p := range f.Pieces {
 			f.Include(p.Content)
 		}
@@ -66,7 +66,7 @@ func (d *draft) add(shard cluster.ShardID, copy string, number int, name string,
 }
 
 // pieces returns the size of each by its name.
-func (d *draft) pieces() map[string]int64 {
+func (d *savedProgress) pieces() map[string]int64 {
 	sizes := map[string]int64{}
 	for i := range d.Shards {
 		for _, p := range d.Manifest.Shards[i].Pieces {
@@ -76,7 +76,7 @@ func (d *draft) pieces() map[string]int64 {
 	return sizes
 }
 
-func (d *draft) finished() (shards []bool) {
+func (d *savedProgress) finished() (shards []bool) {
 	for _, s := range d.Shards {
 		shards = append(shards, s.Done)
 	}
@@ -84,16 +84,16 @@ func (d *draft) finished() (shards []bool) {
 }
 
 // encode puts a line with a checksum first, since a changed cursor would leave rows out.
-func (d *draft) encode() []byte {
+func (d *savedProgress) encode() []byte {
 	encoded, _ := json.Marshal(d) // its times are this machine's, or were read from JSON
-	return slices.Concat(draftSum(encoded), encoded)
+	return slices.Concat(progressSum(encoded), encoded)
 }
 
-func draftSum(encoded []byte) []byte { return fmt.Appendf(nil, "%x\n", sha256.Sum256(encoded)) }
+func progressSum(encoded []byte) []byte { return fmt.Appendf(nil, "%x\n", sha256.Sum256(encoded)) }
 
-func decodeDraft(file []byte) (d *draft, ok bool) {
-	at := min(len(draftSum(nil)), len(file))
-	if !slices.Equal(file[:at], draftSum(file[at:])) || json.Unmarshal(file[at:], &d) != nil || d == nil {
+func decodeProgress(file []byte) (d *savedProgress, ok bool) {
+	at := min(len(progressSum(nil)), len(file))
+	if !slices.Equal(file[:at], progressSum(file[at:])) || json.Unmarshal(file[at:], &d) != nil || d == nil {
 		return nil, false
 	}
 	return d, d.Cut == "" || d.Manifest != nil && len(d.Manifest.Shards) == len(d.Shards)

@@ -164,11 +164,11 @@ type group struct {
 
 // groupByHead makes one job for each node, and up to Parallel more for its places that are behind. It sets all reads to Unserved.
 func (f *follower) groupByHead(places []format.Place, reads []protocol.PlaceRead) (groups []*group) {
-	type lane struct {
+	type slot struct {
 		address string
 		number  int
 	}
-	byLane, behind := map[lane]*group{}, map[string]int{}
+	bySlot, behind := map[slot]*group{}, map[string]int{}
 	for i, p := range places {
 		reads[i].Status = changes.Unserved
 		address, err := f.Head(p.Shard)
@@ -176,16 +176,16 @@ func (f *follower) groupByHead(places []format.Place, reads []protocol.PlaceRead
 			f.trouble.Say("the archive waits", fmt.Errorf("shard %d: %w", p.Shard, err))
 			continue
 		}
-		at := lane{address: address}
+		at := slot{address: address}
 		if p.Behind {
 			behind[address]++
 			at.number = 1 + behind[address]%f.Parallel
 		}
-		if byLane[at] == nil {
-			byLane[at] = &group{address: address}
-			groups = append(groups, byLane[at])
+		if bySlot[at] == nil {
+			bySlot[at] = &group{address: address}
+			groups = append(groups, bySlot[at])
 		}
-		byLane[at].places = append(byLane[at].places, i)
+		bySlot[at].places = append(bySlot[at].places, i)
 	}
 	return groups
 }
