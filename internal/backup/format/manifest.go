@@ -34,8 +34,6 @@ const (
 	ManifestFile = "manifest.json"
 )
 
-func shardFile(shard cluster.ShardID) string { return fmt.Sprintf("shard-%05d.zst", shard) }
-
 // NewPieceName is never the same twice, so a write that was given up on cannot replace a later one.
 func NewPieceName(shard cluster.ShardID, number int) string {
 	return fmt.Sprintf("shard-%05d-%06d-%.12s.zst", shard, number, rand.Text())
