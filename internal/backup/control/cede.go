@@ -7,10 +7,12 @@ import (
 
 // A cluster cedes its place to a standby by an entry in each shard's log. It then serves no call until an operator takes it back.
 
+// MayCede returns an error unless the cluster's level lets it cede its place to a standby.
 func (c *Cluster) MayCede() error {
 	return c.Newest().Level.Allows("ceding to a standby", release.Level3)
 }
 
+// Site returns the addresses of the cluster's nodes and members, by which a promotion can find it later.
 func (c *Cluster) Site() format.Site {
 	s, status := format.Site{Cluster: c.ID}, c.Newest()
 	for _, n := range status.Nodes {

@@ -114,7 +114,7 @@ func (c *Cut) take(ctx context.Context) error {
 	if err := c.askAll(ctx, protocol.KindPause, nil, 2*replica.MaxPause, func(*Part, []byte) error { return nil }); err != nil {
 		return err
 	}
-	request, _ := json.Marshal(protocol.Speaks{Format: format.Newest}) // it holds only a number
+	request, _ := json.Marshal(protocol.Speaks{Format: format.BlockFormat}) // it holds only a number
 	return c.askAll(ctx, protocol.KindCut, request, retry.CallTimeout, (*Part).receiveOutline)
 }
 
@@ -208,16 +208,13 @@ func (p *Part) Scan(ctx context.Context, wanted store.Selection, take func(block
 	defer st.Close()
 	defer context.AfterFunc(ctx, func() { _ = st.Close() })()
 	p.turn.begin()
-	if p.Newest() == format.FirstFormat {
-		return fmt.Errorf("the head of shard %d is too old for this command; use the command of its own release", p.Shard)
-	}
 	lost := func(err error) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		return Lost(fmt.Errorf("the copy of shard %d from %v failed: %w", p.Shard, st.RemoteAddr(), err))
 	}
-	request, _ := json.Marshal(protocol.ScanRequest{Selection: wanted, Speaks: protocol.Speaks{Format: format.Newest}}) // it holds only a flag, bytes and a number
+	request, _ := json.Marshal(protocol.ScanRequest{Selection: wanted, Speaks: protocol.Speaks{Format: format.BlockFormat}}) // it holds only a flag, bytes and a number
 	if err := errors.Join(st.SetDeadline(time.Now().Add(scanTimeout)), st.Send(protocol.KindScan, request)); err != nil {
 		return lost(err)
 	}

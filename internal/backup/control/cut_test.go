@@ -21,7 +21,7 @@ func TestAScanThatNobodyReadsFreesTheOtherParts(t *testing.T) {
 		var heads []*protocol.Conn
 		for range 2 {
 			ours, theirs := net.Pipe()
-			cut.Parts = append(cut.Parts, &Part{PartInfo: protocol.PartInfo{Speaks: protocol.Speaks{Format: format.Newest}}, cut: cut, Conn: protocol.NewConn(ours, 0), left: func(context.Context) bool { return false }})
+			cut.Parts = append(cut.Parts, &Part{PartInfo: protocol.PartInfo{Speaks: protocol.Speaks{Format: format.BlockFormat}}, cut: cut, Conn: protocol.NewConn(ours, 0), left: func(context.Context) bool { return false }})
 			heads = append(heads, protocol.NewConn(theirs, 0))
 		}
 		ctx, cancel := context.WithCancel(t.Context())

@@ -19,6 +19,7 @@ import (
 // remindPace is how often a command reminds some node. Each is reminded at most once in lookAgain.
 const remindPace = 10 * time.Millisecond
 
+// ErrNoHolder says that a shard's part of a kept cut is out of reach.
 var ErrNoHolder = errors.New("no node that answers has its part of the cut")
 
 // Holders knows which nodes keep a cut, and reminds them.
@@ -73,6 +74,7 @@ func (c *Cluster) WatchHolders(ctx context.Context, name string, m *format.Manif
 	return h
 }
 
+// Close stops reminding the nodes, and waits for that.
 func (h *Holders) Close() {
 	h.stop()
 	h.watching.Wait()
@@ -161,6 +163,7 @@ func trueFirst(a, b bool) int {
 	return 1
 }
 
+// Done ends the job for which Choose has chosen a node.
 func (h *Holders) Done(c Choice) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

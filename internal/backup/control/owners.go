@@ -13,6 +13,7 @@ import (
 // CutAll takes a cut of all shards, in which each hash has exactly one owner.
 func (c *Cluster) CutAll(ctx context.Context) (*Cut, error) { return c.CutAndKeep(ctx, "") }
 
+// CutAndKeep is CutAll for a cut that all replicas keep under a name, unless that is empty.
 func (c *Cluster) CutAndKeep(ctx context.Context, keep string) (*Cut, error) {
 	return c.cutOwners(ctx, cluster.AllHashes, keep, func(*Cut) []cluster.ShardID { return c.AllShards() })
 }
@@ -27,6 +28,7 @@ func (c *Cluster) CutPartition(ctx context.Context, partition string) (*Cut, err
 	return c.CutAll(ctx)
 }
 
+// CutOwner takes a cut of the shard that owns the partition at that instant.
 func (c *Cluster) CutOwner(ctx context.Context, partition string) (*Cut, error) {
 	h := cluster.HashOf(partition)
 	return c.cutOwners(ctx, h.Alone(), "", func(last *Cut) []cluster.ShardID {
@@ -77,6 +79,7 @@ func (c *Cluster) checkOwners(cut *Cut, wanted cluster.HashRange) error {
 // Owners is the hint of the newest status.
 func (c *Cluster) Owners() cluster.Owners { return c.Newest().Owners() }
 
+// OwnersIn returns the owners of the ranges as a part's shard knew them at the cut.
 func (c *Cluster) OwnersIn(p *Part) cluster.Owners {
 	return cluster.Owners{Founders: c.Settings.Shards, Moved: p.Ranges}
 }

@@ -38,6 +38,7 @@ func Check(ctx context.Context, o format.Options) (*format.Manifest, error) {
 	return r.Manifest, r.Check(ctx, func(cluster.ShardID) bool { return false })
 }
 
+// BeginReading fetches the backup's manifest.
 func BeginReading(ctx context.Context, o format.Options) (*Reading, error) {
 	m, err := o.FetchManifest(ctx)
 	return &Reading{Options: o, Manifest: m}, err
@@ -48,6 +49,7 @@ func (r *Reading) Delegate(to *Cluster) {
 	r.nodes, r.Parallel = to, r.Parallel*len(to.Newest().Nodes)
 }
 
+// Check reads the pieces of all shards that it is not told to skip, and fails if one is missing or damaged.
 func (r *Reading) Check(ctx context.Context, skip func(source cluster.ShardID) bool) error {
 	return r.EachSource(ctx, "checked", func(ctx context.Context, source cluster.ShardID, read *atomic.Int64) error {
 		if skip(source) {

@@ -16,7 +16,7 @@ import (
 // waitingPart returns a part of a cut, and its head's end of the connection.
 func waitingPart(t *testing.T) (*Part, *protocol.Conn) {
 	ours, theirs := net.Pipe()
-	p := &Part{PartInfo: protocol.PartInfo{Speaks: protocol.Speaks{Format: format.Newest}}, Conn: protocol.NewConn(ours, 0), left: func(context.Context) bool { return false }}
+	p := &Part{PartInfo: protocol.PartInfo{Speaks: protocol.Speaks{Format: format.BlockFormat}}, Conn: protocol.NewConn(ours, 0), left: func(context.Context) bool { return false }}
 	p.cut = &Cut{Parts: []*Part{p}}
 	t.Cleanup(p.cut.Close)
 	return p, protocol.NewConn(theirs, 0)

@@ -92,6 +92,7 @@ type Blur struct {
 	Until int64 `json:"until_ms"`
 }
 
+// Spoils reports whether the records before a time give a state that lacks a value.
 func (b Blur) Spoils(before int64) bool { return b.From < before && before < b.Until }
 
 // Latest is the time of the range that is furthest ahead.
@@ -157,6 +158,7 @@ func (o Options) In(folder string) Options {
 // Numbered puts names in the order of their numbers.
 func Numbered(folder string, n uint64) string { return fmt.Sprintf("%s/%010d", folder, n) }
 
+// EntryFile returns the name of an entry in its archive.
 func EntryFile(number uint64) string {
 	return Numbered(Numbered(EntriesFolder, number/EntriesInGroup), number)
 }
@@ -192,6 +194,7 @@ var (
 	EntryUnpacker, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxEntry), zstd.WithDecoderConcurrency(1))
 )
 
+// Add stores an entry. It gives ErrEntryTaken if another has that number.
 func (a *Archive) Add(ctx context.Context, e *Entry) error {
 	var err error
 	if e.Archive, err = a.storeInfo(ctx, FormatAt(e.Level)); err != nil {
@@ -207,6 +210,7 @@ func (a *Archive) Add(ctx context.Context, e *Entry) error {
 	return err
 }
 
+// ErrEntryTaken says that an entry's number is no longer free.
 var ErrEntryTaken = errors.New("another command is writing to the archive")
 
 // LastEntry returns the one that the next must follow. In place of one that is lost it returns one without places, which ends the run.
@@ -246,6 +250,7 @@ type LostEntry struct{ error }
 
 func (l LostEntry) Unwrap() error { return l.error }
 
+// Entry reads one entry. It gives a LostEntry if that is missing.
 func (a *Archive) Entry(ctx context.Context, number uint64) (*Entry, error) {
 	file, err := a.Fetch(ctx, EntryFile(number))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -261,6 +266,7 @@ func (a *Archive) Entry(ctx context.Context, number uint64) (*Entry, error) {
 	return e, nil
 }
 
+// IsMalformed reports whether no command could have written such a section.
 func (s Section) IsMalformed() bool {
 	return !changesFiles.Has(s.File) || s.Offset < 0 || s.Size <= 0 || s.Size > maxSection || s.First > s.Last
 }
@@ -295,6 +301,7 @@ func (a *Archive) EachBatch(ctx context.Context, after, last uint64, visit func(
 	return nil
 }
 
+// EachEntry is EachBatch for one entry at a time.
 func (a *Archive) EachEntry(ctx context.Context, after, last uint64, visit func(*Entry) error) error {
 	return a.EachBatch(ctx, after, last, func(entries []*Entry) (err error) {
 		for i := 0; err == nil && i < len(entries); i++ {
@@ -345,6 +352,7 @@ type Base struct {
 	Manifest *Manifest
 }
 
+// BaseOptions returns the options for the folder of one of the archive's backups.
 func (a *Archive) BaseOptions(number uint64) Options { return a.In(Numbered(BasesFolder, number)) }
 
 // ReadBase refuses a backup whose entry was lost and written anew after its cut, since no replay would read that.

@@ -20,6 +20,7 @@ type ArchiveInfo struct {
 	ID      string     `json:"id"`
 }
 
+// Encode returns the content of ArchiveFile.
 func (i ArchiveInfo) Encode() []byte {
 	file, _ := json.Marshal(i) // it holds only names and a number
 	return append(file, '\n')

@@ -49,6 +49,7 @@ func Records(block []byte, visit func(r *store.Row, encoded []byte) error) error
 	return nil
 }
 
+// Add counts a row. It fits Records.
 func (c *Counts) Add(r *store.Row, _ []byte) error {
 	switch r.Kind {
 	case store.KeyRow:
@@ -84,11 +85,13 @@ func checkBlockSize(size int) error {
 	return nil
 }
 
+// NewCompressor returns an encoder whose window every reader of a backup takes.
 func NewCompressor(out io.Writer) (*zstd.Encoder, error) {
 	return zstd.NewWriter(out, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 		zstd.WithWindowSize(Window), zstd.WithSingleSegment(false))
 }
 
+// AppendBlockHeader appends the length and the checksum that stand before a block.
 func AppendBlockHeader(b, block []byte) []byte {
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(b, uint32(len(block))), xxh3.Hash(block))
 }

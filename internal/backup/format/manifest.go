@@ -24,8 +24,8 @@ import (
 
 // A format numbers the layout of the manifest and of the files. See docs/formats-backup.md.
 const (
-	// Newest is that of the blocks which nodes send and take, and of a backup with one file for each shard.
-	Newest = 2
+	// BlockFormat is that of the blocks which nodes send and take, and of a backup with one file for each shard.
+	BlockFormat = 2
 	// FirstFormat differs only in that all its request IDs have short fingerprints.
 	FirstFormat = 1
 	// PiecedFormat has any number of files for each shard.
@@ -39,6 +39,7 @@ func NewPieceName(shard cluster.ShardID, number int) string {
 	return fmt.Sprintf("shard-%05d-%06d-%.12s.zst", shard, number, rand.Text())
 }
 
+// PiecePattern matches the names of NewPieceName.
 const PiecePattern = `shard-\d+-\d+-[A-Z2-7]+\.zst`
 
 var pieceNames = owned.Matching(PiecePattern)
@@ -84,6 +85,7 @@ type Content struct {
 	SHA256 string `json:"sha256,omitempty"`
 }
 
+// Include adds another's counts and size.
 func (c *Content) Include(other Content) {
 	c.Keys, c.IDs, c.Others, c.Size = c.Keys+other.Keys, c.IDs+other.IDs, c.Others+other.Others, c.Size+other.Size
 }
@@ -95,6 +97,7 @@ type Counts struct {
 	Others int64 `json:"other_rows,omitzero"`
 }
 
+// Rows returns the number of rows of all kinds.
 func (c Counts) Rows() uint64 { return uint64(c.Keys + c.IDs + c.Others) }
 
 // Total sums up the files.
@@ -157,6 +160,7 @@ func (m *Manifest) Seal() []byte {
 	return append(encoded, '\n')
 }
 
+// ErrNoManifest says that a target holds no finished backup.
 var ErrNoManifest = errors.New("has no " + ManifestFile)
 
 // ReadManifest reads and checks the manifest of a backup.

@@ -32,12 +32,15 @@ type Options struct {
 	Vet func(context.Context, *Manifest) error
 }
 
+// NotEmptyError says that a target has a file of someone else's.
 type NotEmptyError struct{ error }
 
+// ErrNotEmpty returns a NotEmptyError that is not retried.
 func ErrNotEmpty(t target.Target) error {
 	return retry.Final(NotEmptyError{fmt.Errorf("%v is not empty; a backup needs a folder of its own", t)})
 }
 
+// List returns the target's files with their sizes. Like the other calls, it retries for Patience.
 func (o Options) List(ctx context.Context) (names map[string]int64, _ error) {
 	err := retry.Do(ctx, o.Patience, func() (err error) {
 		names, err = o.Target.List(ctx)
@@ -46,6 +49,7 @@ func (o Options) List(ctx context.Context) (names map[string]int64, _ error) {
 	return names, err
 }
 
+// Fetch reads a whole file.
 func (o Options) Fetch(ctx context.Context, name string) (file []byte, _ error) {
 	err := retry.Do(ctx, o.Patience, func() (err error) {
 		file, err = target.Read(ctx, o.Target, name)
@@ -91,10 +95,12 @@ func (o Options) CheckExclusive(ctx context.Context, name string) error {
 	return err
 }
 
+// Delete removes one file.
 func (o Options) Delete(ctx context.Context, name string) error {
 	return retry.Do(ctx, o.Patience, func() error { return o.Target.Delete(ctx, name) })
 }
 
+// DeleteAll removes the files of a listing, several at once.
 func (o Options) DeleteAll(ctx context.Context, listing map[string]int64) error {
 	names := slices.Collect(maps.Keys(listing))
 	return parallel.Do(ctx, len(names), retry.ShardsAtOnce, func(ctx context.Context, i int) error { return o.Delete(ctx, names[i]) })

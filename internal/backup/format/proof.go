@@ -98,6 +98,7 @@ func (b Base) UpTo(before int64) Period {
 	return s
 }
 
+// Has reports whether a record is within the period's times, and under none of its floors.
 func (s Period) Has(r *changes.Record) bool {
 	h := cluster.HashOfBytes(r.Partition)
 	return s.From <= r.Time && r.Time < s.Before && !slices.ContainsFunc(s.Floors, func(f Floor) bool { return f.Has(h) && r.Version <= f.Version })
@@ -132,6 +133,7 @@ func (a *Archive) Prove(ctx context.Context, after, last uint64, s Period) error
 	return p.CheckValues()
 }
 
+// Floor is the version up to which a backup already has the records of a range.
 type Floor struct {
 	cluster.HashRange
 	Version wire.Version

@@ -115,6 +115,7 @@ func (a *Archive) CheckFile(ctx context.Context, sections []Section) error {
 	return nil
 }
 
+// Opener opens just the section's bytes of its file.
 func (a *Archive) Opener(s Section) Opener {
 	return func(ctx context.Context) (io.ReadCloser, error) {
 		return a.Target.OpenPart(ctx, s.File, s.Offset, s.Size)

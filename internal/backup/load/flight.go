@@ -15,6 +15,7 @@ type Flight struct {
 	underWay, most int
 }
 
+// NewFlight begins with room for one small batch.
 func NewFlight() *Flight { return &Flight{landed: sync.NewCond(new(sync.Mutex)), most: MinBatch} }
 
 // Run makes one attempt in its turn. It needs no context, since those that it waits for end with theirs.

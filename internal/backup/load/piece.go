@@ -17,6 +17,7 @@ type ReadJob struct {
 	Load *Plan
 }
 
+// Run checks the piece, and hands its steps to take if the job has a plan.
 func (j *ReadJob) Run(ctx context.Context, open format.Opener, read *atomic.Int64, take Stepper) (seen RowCounts, _ error) {
 	err := j.Piece.Read(ctx, j.Link.Name, open, read, func(file io.Reader) (err error) {
 		if j.Load != nil {

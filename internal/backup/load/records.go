@@ -15,6 +15,7 @@ import (
 	"example.com/catena/internal/storage/store"
 )
 
+// ErrMoved says that the command must look at the shard again before it goes on.
 var ErrMoved = errors.New("a shard is no longer where its replay had left it")
 
 // sectionPatience is how long a job tries one section again, since its failure costs the whole round.
@@ -49,6 +50,7 @@ type Replayed struct {
 	At   store.Replayed
 }
 
+// Size returns the bytes of the job's sections.
 func (j *ReplayJob) Size() (bytes int) {
 	for _, s := range j.Sections {
 		bytes += int(s.Size)
@@ -56,6 +58,7 @@ func (j *ReplayJob) Size() (bytes int) {
 	return bytes
 }
 
+// Run reads the sections, and hands the steps with the shard's records to take.
 func (j *ReplayJob) Run(ctx context.Context, open func(section int) format.Opener, take Stepper) (Replayed, error) {
 	contents := make([][]byte, len(j.Sections))
 	err := parallel.Do(ctx, len(contents), format.SectionsAtOnce, func(ctx context.Context, i int) error {
@@ -125,6 +128,7 @@ func (b *ReplayBatch) Finish(ctx context.Context, take Stepper) error {
 	return nil
 }
 
+// Send commits the pending step. Unless the job only stages, that brings the shard to next.
 func (b *ReplayBatch) Send(ctx context.Context, take Stepper, next store.ReplayPoint) error {
 	if endsRound := next.From == next.To; b.Stages {
 		b.stage(endsRound)
@@ -150,6 +154,7 @@ func (b *ReplayBatch) Send(ctx context.Context, take Stepper, next store.ReplayP
 	return nil
 }
 
+// ErrLostRecords is for a shard that has fewer records than it has confirmed.
 func ErrLostRecords(shard cluster.ShardID) error {
 	return retry.Final(fmt.Errorf("shard %d has lost records that were loaded into it", shard))
 }

@@ -17,6 +17,7 @@ import (
 // A standby's archive can vanish in the middle of a round, and a replay cannot be undone. So no shard begins
 // a round until each has staged its own records of it: as values in a partition that the round's end deletes.
 
+// ErrNotStaged says that the shards do not hold all of a round's records.
 var ErrNotStaged = retry.Final(errors.New("the standby's shards cannot come to one time without the archive"))
 
 // StagingPrefix starts the names of those partitions. The archived cluster has never heard of the standby's ID.

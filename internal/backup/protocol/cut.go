@@ -28,6 +28,7 @@ type PartInfo struct {
 	PendingSize int `json:"pending_size,omitzero"`
 }
 
+// CheckWhole returns an error if the shard awaits a restore or is amid one.
 func (p *PartInfo) CheckWhole() error {
 	switch {
 	case p.Access == cluster.Restoring:
@@ -41,6 +42,7 @@ func (p *PartInfo) CheckWhole() error {
 // WaitNotice is how often a command hears that its scan still waits for a slot or for memory.
 const WaitNotice = time.Second
 
+// ErrUnasked ends a cut whose command has fallen silent.
 var ErrUnasked = fmt.Errorf("the command has asked for nothing in %v", UnreadTimeout)
 
 // ExpectScan waits for as long as the command reminds.

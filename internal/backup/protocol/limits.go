@@ -11,4 +11,5 @@ const UnreadTimeout = 10 * time.Minute
 // MaxSwitch is more than any step without records has.
 const MaxSwitch = 1 << 10
 
+// MostPieceLimit bounds the stored bytes of a piece, and those of a replay's job.
 const MostPieceLimit = 16 << 20

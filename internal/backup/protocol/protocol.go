@@ -64,11 +64,13 @@ type Speaks struct {
 // Newest is the first one for a sender that names none.
 func (s Speaks) Newest() int { return max(s.Format, format.FirstFormat) }
 
+// ScanRequest is the body of KindScan.
 type ScanRequest struct {
 	store.Selection
 	Speaks
 }
 
+// RestoreAnswer is a shard's state after a request to RestorePath.
 type RestoreAnswer struct {
 	store.Origin
 	Speaks
@@ -86,6 +88,7 @@ type Conn struct {
 	Out    []byte
 }
 
+// NewConn wraps a connection whose frames name that shard.
 func NewConn(conn net.Conn, shard cluster.ShardID) *Conn {
 	return &Conn{Conn: conn, Shard: shard, frames: transport.NewFrameReader(conn)}
 }
@@ -97,11 +100,13 @@ func (s *Conn) Frame(k Kind, body []byte) []byte {
 	return s.Out
 }
 
+// Send writes one message, under whatever deadline is set.
 func (s *Conn) Send(k Kind, body []byte) error {
 	_, err := s.Write(s.Frame(k, body))
 	return err
 }
 
+// Receive reads one message, and turns KindError into an error.
 func (s *Conn) Receive() (Kind, []byte, error) {
 	_, frame, err := s.frames.Next()
 	switch {
@@ -117,6 +122,7 @@ func (s *Conn) Receive() (Kind, []byte, error) {
 	return Kind(frame[0]), frame[1:], nil
 }
 
+// Expect is Receive for a message that must be of one kind.
 func (s *Conn) Expect(want Kind) ([]byte, error) {
 	k, body, err := s.Receive()
 	if err == nil && k != want {
@@ -137,6 +143,7 @@ func (s *Conn) Ask(k Kind, body []byte, patience time.Duration) ([]byte, error) 
 	return s.Expect(k)
 }
 
+// SendCall sends v as JSON.
 func (s *Conn) SendCall(v any) error {
 	body, err := json.Marshal(v)
 	if err != nil {
@@ -145,6 +152,7 @@ func (s *Conn) SendCall(v any) error {
 	return errors.Join(s.SetWriteDeadline(time.Now().Add(retry.CallTimeout)), s.Send(kindCall, body))
 }
 
+// ExpectCall decodes what the other end has sent with SendCall.
 func (s *Conn) ExpectCall(v any, patience time.Duration) error {
 	if err := s.SetReadDeadline(time.Now().Add(patience)); err != nil {
 		return err
@@ -156,10 +164,12 @@ func (s *Conn) ExpectCall(v any, patience time.Duration) error {
 	return json.Unmarshal(body, v)
 }
 
+// HeaderFor names the cluster that a request is meant for, and the sender's level.
 func HeaderFor(id cluster.ID) http.Header {
 	return wire.WithLevel(http.Header{transport.ClusterHeader: {string(id)}})
 }
 
+// PostForShard makes one request about a shard, and decodes the JSON of its answer.
 func PostForShard(ctx context.Context, client *http.Client, id cluster.ID, url string, shard cluster.ShardID, payload []byte, into any) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(payload))
 	if err != nil {

@@ -333,7 +333,7 @@ func (r *restore) send(ctx context.Context, shard cluster.ShardID, step store.Re
 		return store.Origin{}, retry.OutOfPatience(fmt.Errorf("shard %d: %w", shard, err))
 	}
 	origin := answer.Origin
-	if r.Manifest != nil && answer.Newest() < min(r.Manifest.Format, format.Newest) {
+	if r.Manifest != nil && answer.Newest() < min(r.Manifest.Format, format.BlockFormat) {
 		return origin, fmt.Errorf("the backup has format %d, and the head of shard %d knows only format %d; upgrade the cluster", r.Manifest.Format, shard, answer.Newest())
 	}
 	return origin, nil

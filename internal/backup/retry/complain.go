@@ -30,6 +30,7 @@ func (c *Complainer) Over(note string) {
 	}
 }
 
+// Say passes a trouble on, at most once in ComplainEvery.
 func (c *Complainer) Say(what string, cause error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

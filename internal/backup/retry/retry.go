@@ -30,10 +30,12 @@ type outOfPatience struct{ error }
 
 func (o outOfPatience) Unwrap() error { return o.error }
 
+// IsLasting reports whether waiting would not mend an error.
 func IsLasting(err error) bool {
 	return IsMarkedFinal(err) || target.Lasting(err) || !admin.Passing(err)
 }
 
+// IsFinal reports whether Do gives up on an error at once.
 func IsFinal(err error) bool { return IsLasting(err) || errors.As(err, new(outOfPatience)) }
 
 // Do repeats attempt until it succeeds, fails for good, or has failed for longer than patience.

@@ -39,6 +39,7 @@ func WithTwoBackups(t *testing.T, entries int) (*format.Archive, *format.Entry) 
 	return a, last
 }
 
+// AddBackup stores the manifest of a backup that was cut at time 35.
 func AddBackup(t *testing.T, a *format.Archive, number uint64) {
 	m := &format.Manifest{Format: format.PiecedFormat, Shards: make([]format.ShardFile, 1)}
 	m.Shards[0].Time = 35

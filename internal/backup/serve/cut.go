@@ -104,7 +104,7 @@ func (s *server) cut(r *http.Request, st *protocol.Conn, limit time.Duration) er
 
 func (s *server) sendPart(r *http.Request, st *protocol.Conn, o store.Outline, pause *replica.Pause) (*protocol.PartInfo, error) {
 	part := &protocol.PartInfo{
-		Shard: st.Shard, Summary: o.Summary, Speaks: protocol.Speaks{Format: format.Newest}, Access: o.Access, Expiry: s.expiry(),
+		Shard: st.Shard, Summary: o.Summary, Speaks: protocol.Speaks{Format: format.BlockFormat}, Access: o.Access, Expiry: s.expiry(),
 		Ranges: o.Owners.Moved, Pause: pause.Lasted, Arrears: pause.Arrears, Switches: o.Switches, PendingSize: len(o.Pending),
 	}
 	if err := wire.CheckSender(r.Header); err != nil {

@@ -110,7 +110,7 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 	} else {
 		s.replayed.Store(0)
 	}
-	answer := protocol.RestoreAnswer{Origin: after.Origin, Speaks: protocol.Speaks{Format: format.Newest}, Locks: &after.Locks}
+	answer := protocol.RestoreAnswer{Origin: after.Origin, Speaks: protocol.Speaks{Format: format.BlockFormat}, Locks: &after.Locks}
 	for _, o := range after.Ranges {
 		answer.Shards = max(answer.Shards, int(o.Shard)+1)
 	}

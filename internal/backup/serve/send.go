@@ -57,8 +57,8 @@ func (s *server) sendRecords(st *protocol.Conn, capture *store.Capture, request 
 	if err := json.Unmarshal(request, &wanted); err != nil {
 		return err
 	}
-	if wanted.Newest() < format.Newest {
-		return fmt.Errorf("this node's backups have format %d, and the command knows only format %d; upgrade the command", format.Newest, wanted.Newest())
+	if wanted.Newest() < format.BlockFormat {
+		return fmt.Errorf("this node's backups have format %d, and the command knows only format %d; upgrade the command", format.BlockFormat, wanted.Newest())
 	}
 	if length := max(len(wanted.Partition), len(wanted.Of)); length > wire.MaxPartition {
 		return wire.TooLong("partition", length, wire.MaxPartition)
