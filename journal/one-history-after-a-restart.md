@@ -41,6 +41,8 @@ A model tester broke the first version: a node stored the old service's layout f
 
 The price is that given-up nodes which return before the shard opens can make the word lapse. So `accept-loss` waits for the opening, and fails on a lapse. It is refused while reports are due, since it would be bound to nothing. The client repeats such a call for 3 s, as it does one that a change has overtaken.
 
+A model tester killed the chosen nodes just before the command. The word was then bound to no entry, which every history contains, and the shard opened on the one that was given up. A word for the empty history now lapses when any other turns up.
+
 ## A rebuild waits for every stopped node
 
 `recallClosures` and the closures in a registration are gone. The price is one `recover --without` after a rebuild with `--stopped`, also for chains that have kept running.

@@ -174,6 +174,24 @@ func TestAnAcceptedLossNeverTurnsToTheHistoryThatWasGivenUp(t *testing.T) {
 	}
 }
 
+func TestALossThatIsAcceptedForNoEntriesTakesNoHistory(t *testing.T) {
+	w, old, moved, _ := forkedWorld(t)
+	w.haltBy(moved[0].Registration)
+	for _, m := range moved {
+		m.isolated = false
+	}
+	w.elect()
+	w.rebuild(Attestation{Nodes: 6})
+	w.run(time.Second)
+	w.kill(slices.Concat(old, moved)...)
+	w.elect()
+	w.run(20 * time.Second)
+	w.commit(w.planner.AcceptLoss(0))
+	w.startAll(old...)
+	w.run(time.Minute)
+	w.want(!w.config(0).Open && w.planner.Explain(0).Lapsed, "the word has not lapsed: %+v", w.planner.Explain(0))
+}
+
 func TestANewLeaderKeepsToTheChosenHistory(t *testing.T) {
 	w, old, _, chosen := chooseMoved(t)
 	w.elect()

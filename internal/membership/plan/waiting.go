@@ -48,9 +48,9 @@ func (p *Planner) explainKept(s *shard, e *Explanation) {
 	}
 	switch r := s.record; {
 	case r.AcceptLoss:
-		e.note("an operator has accepted the loss, as long as the entries up to %v can be had", r.Reach)
+		e.note("an operator has accepted the loss, as long as it goes on from %s", historyNamed(r.Reach))
 	case r.HasWord():
-		e.note("an operator has let it go on without %s, as long as the entries up to %v can be had", joinNames(r.Without), r.Reach)
+		e.note("an operator has let it go on without %s, as long as it goes on from %s", joinNames(r.Without), historyNamed(r.Reach))
 	}
 }
 
@@ -86,7 +86,7 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 	}
 	if r := s.record; !r.HasWord() && !t.best.has(r.Reach) {
 		e.Lapsed = true
-		e.note("an operator's word has lapsed, since the entries up to %v that it was given for cannot be had, or are not of the history that it would go on from", r.Reach)
+		e.note("an operator's word has lapsed, since it was given for %s, and the shard would now go on from less, or from another history", historyNamed(r.Reach))
 	}
 	if p.explainRivals(s, t, e) {
 		return

@@ -16,9 +16,21 @@ import (
 // ErrReportsDue refuses a word that would be bound to less than is about to be within reach.
 var ErrReportsDue = errors.New("give the command again once they have reported, or show as down")
 
-// has reports whether an entry is part of e's history, as far as its table shows.
+// name returns what a word is bound to if it is given for e, under a seal. The empty history is named by the seal and no entry.
+func (e ending) name(seal cluster.Epoch) cluster.Position {
+	if e.tip.Seq == 0 {
+		return cluster.Position{Epoch: seal}
+	}
+	return e.tip
+}
+
+// has reports whether e continues the history of that name, as far as its table shows. The zero position names none yet.
+// Nothing continues the empty history: an operator who has seen no entry has made no choice among those that turn up.
 func (e ending) has(entry cluster.Position) bool {
-	return entry.Seq == 0 || e.tip.Compare(entry) >= 0 && state.RiftsIn(e.table).Around(entry) == nil
+	if entry.Seq == 0 {
+		return entry.Epoch == 0 || e.tip.Seq == 0
+	}
+	return e.tip.Compare(entry) >= 0 && state.RiftsIn(e.table).Around(entry) == nil
 }
 
 // outreaches reports whether a word stands that was given for an entry which e lacks.
@@ -64,7 +76,7 @@ func (p *Planner) RecoverWithout(names []string) (*state.Change, error) {
 			if t := p.tally(s); slices.Contains(t.dispensable(s), n) {
 				needed = true
 				p.edit(s, func(r *state.ShardRecord) {
-					giveWord(r, t.best.tip)
+					giveWord(r, t.best.name(r.Config.Epoch))
 					r.Without = append(slices.Clip(r.Without), n.Node)
 				})
 			}
@@ -147,9 +159,20 @@ func (p *Planner) AcceptLoss(id cluster.ShardID) (*state.Change, error) {
 		if len(p.rivalsUp(s, t)) > 0 {
 			return nil, fmt.Errorf("shard %d has two histories, which the status lists: first stop the nodes that have the one to give up", id)
 		}
-		reach = t.best.tip
+		reach = t.best.name(s.record.Config.Epoch)
 	}
 	p.edit(s, func(r *state.ShardRecord) { r.AcceptLoss, r.Without, r.Reach = true, nil, reach })
 	p.seal(s)
 	return p.change(), nil
+}
+
+// historyNamed words a record's Reach.
+func historyNamed(reach cluster.Position) string {
+	switch {
+	case reach.Seq > 0:
+		return fmt.Sprintf("the entries up to %v", reach)
+	case reach.Epoch > 0:
+		return "an empty shard"
+	}
+	return "what its nodes report"
 }
