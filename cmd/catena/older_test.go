@@ -112,6 +112,28 @@ func TestTwoProgramsOlderOnesHoldAnUpgradeUpAndAreRefusedAfterIt(t *testing.T) {
 	}
 }
 
+func TestTwoProgramsRefuseARollingUpgradeBelowLevel2(t *testing.T) {
+	testcluster.Parallel(t)
+	c := testcluster.New(t, testcluster.Options{
+		Binary: *older, Settings: launch.Settings{Nodes: 4, Shards: 4}, MemberFlags: []string{"--first-level", "1"},
+	})
+	s := newShell(t, c.Address())
+	if !strings.Contains(s.okWithOlder("status"), "Level: 1") {
+		t.Skip("the older program runs no cluster below level 2")
+	}
+	for i, p := range []*testcluster.Process{c.Nodes()[1], c.Members()[0]} {
+		s.restartWith(testcluster.Binary(t), p)
+		s.awaitLogged(p, "first run release 0.7.0 on every node and member, and then `catena upgrade`")
+		s.restartWith(*older, p)
+		s.must(c.WaitWhole(s.ctx))
+		s.prints(fmt.Sprintln(i+1), "add", "realm", "gold", "1")
+	}
+	s.okWithOlder("upgrade")
+	s.renew(c, c.All()...)
+	s.prints(atHighestLevel, "upgrade")
+	s.prints("2\n", "get", "realm", "gold")
+}
+
 func TestTwoProgramsFoundAClusterAtTheLowerLevel(t *testing.T) {
 	t.Parallel()
 	for _, one := range []string{"membership1", "membership3", "node2"} {

@@ -142,6 +142,28 @@ func openKilledCluster(t *testing.T, release string) {
 	}
 }
 
+func TestARebuildFromTheFoldersOfAnOldReleaseGivesLevel2(t *testing.T) {
+	testcluster.Parallel(t)
+	awaitOldPorts(t)
+	s := newShell(t, launch.Loopback(oldPort))
+	dir := filepath.Join(unpack(s, "0.6.0"), "cluster")
+	logs, err := filepath.Glob(filepath.Join(dir, "membership*", "raft.log"))
+	if s.must(err); len(logs) == 0 {
+		t.Fatal("the data has no member's folder")
+	}
+	for _, log := range logs {
+		s.must(os.RemoveAll(filepath.Dir(log)))
+	}
+	up := s.start(s.command("up", "--dir", dir, "--memory", "1GiB"))
+	testcluster.Await(s.ctx, t, "the service is rebuilt", func() bool { return s.command("rebuild-membership", "--nodes", "4").Run() == nil })
+	s.ok("wait", "--timeout", patience.String())
+	s.shows("Level: 2;")
+	checkOldIDs(s)
+	checkOldGift(s, "late-gift", 2)
+	up.signal(syscall.SIGTERM)
+	up.exits(0)
+}
+
 func TestABackupOfEachReleaseRestores(t *testing.T) {
 	testcluster.Parallel(t)
 	for _, release := range releases {
