@@ -1,0 +1,65 @@
+# Making CI shorter
+
+`.ci/run` took 19 to 27 minutes on 32 cores, and two of four runs that mattered had failed.
+
+All times here are from single runs on a machine that other work kept at a load of 150 to 400. The run had about half of the cores, so the wall times are long and noisy. CPU times are steadier, but include the spinning of starved processes.
+
+## Where the time went
+
+I ran every test once with `go test -json`, with each package under `time`. That took 11:48 and 105 core-minutes, without lint or the race detector.
+
+| Package | Wall | CPU | Why |
+|---|---|---|---|
+| `check/budget` | 691 s | 682 s | Every test ran alone. The first also compiled the program without cgo, for 90 s |
+| `cmd/catena` | over 592 s | | 54 tests had run one after the other when I stopped it |
+| `check/promises` | 551 s | 483 s | Eight clusters, one after the other |
+| `check/sim` | 538 s | 1,688 s | See below |
+| `backup` | 438 s | 541 s | 240 s of tests ran alone |
+
+So the wall time was a few long chains of tests that mostly wait, and not a lack of cores.
+
+## What each change gained
+
+| Change | Before | After |
+|---|---|---|
+| The tests of `cmd/catena` run side by side | over 592 s | 106 s, with all turns to itself |
+| Those of `backup` | 438 s | 157 s, likewise |
+| Those of `promises` | 551 s | 257 s, in a whole run |
+| Those of `budget`, but for three that set the program | 691 s | 410 s, in a whole run |
+| The simulator's seeds run before its large worlds, not beside them | 1,688 s of CPU | 461 s |
+| `go run -exec cp` takes the linked program from Go's cache | 5.5 s of CPU for each package | 0.7 s |
+| Lint, the TypeScript client, the schema and the race detector run beside the tests | Their sum | Lint's 283 s and the client's 148 s ended within the tests' 419 s |
+
+The simulator's three large tests take 40 to 60 s each when alone. One keeps 600 MB alive. Beside them the 2,500 small runs, which allocate quickly, made the collector mark those heaps again and again under the memory limit. I first suspected the cost of a seed, and a profile showed nothing to gain there.
+
+With an empty build cache, installing and compiling take 77 s.
+
+## Turns
+
+`-p` and `-parallel` limit packages and the tests in each, but not the clusters on the machine. Low values leave the cores idle while the last package runs, and high ones starve everything at first. So a test that starts processes now takes one of a fixed number of file locks, which all packages and stages share.
+
+- Taking the turn in `testcluster.New` would have needed no edits. But tests with two clusters could deadlock, and some start their time limit before their cluster.
+- My first version filled 38 GB of disk. The old limit of three fault scenarios at once had been about the disk too, and two tests of stand-ins take 5 GB each. Such tests now share three more turns, and the peak that I saw since is 29 GB.
+
+## The race detector on the log and the store
+
+At full size the store's tests had not reached a quarter of their number after four minutes. The time is the detector's own, mostly on the copies of the simulated disk. So that pass uses `-short`: a quarter of the seeds, and one image of a crash in ten. The log then takes 110 s of CPU and the store about 400 s. The plain run keeps every case. It found no race.
+
+## Tests that failed under this load
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestADamagedManifestDoesNotRollTheLastCopyBack` | During a trim of 26 s the shard flushed a third time. The log still had that flush's entries, so the right answer came | It harms the record of the flush that it means |
+| `TestRefusedStarts` | One status that came late ended the rig's wait | The wait goes on after a time-out, and only then |
+| `TestASmallEntryThatWaitsIsNotPassedOverByLargeOnes` | A round took over a second, after which a place in the line rightly lapses | Virtual time. It still fails if no room is kept |
+| `TestALongIndexLosesItsOrphansAfterARestartAndItsOtherKeysExpire` | The pass rests 49 times as long as it works | The wait allows for the longest rests |
+| `TestTradeAllocatesNothing` | Under the detector `sync.Pool` drops items | Only in the plain run |
+| `TestOneRackOfThreeAcknowledgesNothing` | It read the status while heads were being spread. A whole cluster is not yet at rest | It waits for the sentence |
+| `TestScripts` | A large call waited 2 s and gave way, as documented | It times its calls, like the scripts across failovers |
+| The contract tests under the detector | Starved nodes were replaced without end, and a scan took 343 s instead of 55 s | Their shared cluster has `PatientService` |
+
+A panic in one test of `cmd/catena` also left a `catena up` running on the old releases' fixed ports, which failed the next two runs. Its commands now die with the test.
+
+## Not done
+
+The tests of commands and backups still start real processes. A node cannot run under `testing/synctest` without another network layer, and running side by side gave most of the gain. The run has not been timed on a calm machine, or on two cores.
