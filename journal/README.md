@@ -30,6 +30,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | [several-partitions](several-partitions.md) | The protocol of calls over several partitions |
 | [cheaper-holds](cheaper-holds.md) | What a crossing trade costs, and how a call passes a held credit |
 | [several-partitions-for-users](several-partitions-for-users.md) | Calls over several partitions, as callers see them |
+| [whole-pages-and-other-languages](whole-pages-and-other-languages.md) | Why a page that is cut short is an error, and how the schema compiles in Java and C# |
+| [one-fence](one-fence.md) | One pure function decides whether a call runs, replays or is refused |
 | [expiry](expiry.md) | Keys that expire |
 | [named-ids](named-ids.md) | Named IDs that end |
 | [change-feed](change-feed.md) | The change feed |
@@ -101,6 +103,9 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | [damaged-files](damaged-files.md) | What proves a loss |
 | [late-nodes](late-nodes.md) | A late node is not a failed one |
 | [forced-recoveries](forced-recoveries.md) | One rule for every forced recovery |
+| [traces-go-home](traces-go-home.md) | After a forced recovery, a home learns what its guests applied |
+| [one-history-after-a-restart](one-history-after-a-restart.md) | What a restarted or rebuilt service waits for, and why an operator's word lapses |
+| [checked-bytes](checked-bytes.md) | Checksums on the wire and along the chain |
 | [discard](discard.md) | Erasing a kept copy safely |
 | [dark-members](dark-members.md) | Restarting the service without some members |
 | [membership-rebuild](membership-rebuild.md) | Rebuilding the service from the nodes |
@@ -134,6 +139,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | [backups-in-pieces](backups-in-pieces.md) | Backups that outlast restarts, and that the nodes write to a store |
 | [times-in-order](times-in-order.md) | Which clock gives a commit its time, so that a restore to any time is a past state |
 | [archive](archive.md) | Continuous backup, restore to a time or of one partition, and the standby |
+| [ceding-and-backlog](ceding-and-backlog.md) | Why a promotion writes into the old cluster's logs, and why an archive's backlog is held |
+| [refills-and-imports](refills-and-imports.md) | What a refill, an import and a copy must bring |
 | [import](import.md) | An import that replaces nothing |
 | [freeze](freeze.md) | Stopping a cluster's writes |
 | [retiring](retiring.md) | Retiring a cluster |
@@ -157,6 +164,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | [fault-coverage](fault-coverage.md) | Faults that other stores shipped |
 | [storage-records](storage-records.md) | Old records on storage, on real processes |
 | [open-bugs-marked](open-bugs-marked.md) | Tests for open bugs |
+| [ci-time](ci-time.md) | Where CI's time went, and tests that rested on a calm machine |
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and how to find such tests |
 | [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | Delays that make the tests' races likely |
 | [ids-after-a-loss](ids-after-a-loss.md) | What the rules for IDs serve, and what a loss does to them |
