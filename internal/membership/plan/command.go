@@ -73,26 +73,6 @@ func remains(name cluster.NodeName, runs []cluster.RunID) state.NodeRecord {
 	return r
 }
 
-// needing returns the shards that cannot do without n yet: those in whose chains it is, those that
-// must look at its copy, and those that are not whole and of which it may hold a piece.
-func (p *Planner) needing(n *node) (shards []*shard) {
-	for _, id := range n.shards {
-		s := p.shards[id]
-		if r := s.record; slices.Contains(s.members, n) || r.Barred(n.Node) || !p.whole(s) && slices.Contains(r.Holders(), n.Node) {
-			shards = append(shards, s)
-		}
-	}
-	return shards
-}
-
-// listed returns the node that has this name in the map, or nil.
-func (p *Planner) listed(name cluster.NodeName) *node {
-	if n := p.nodes[name]; n != nil && n.record.Name != "" && !n.record.Removed {
-		return n
-	}
-	return nil
-}
-
 func (p *Planner) editNode(name cluster.NodeName, edit func(*node, *state.NodeRecord) error) (*state.Change, error) {
 	p.sync()
 	n := p.listed(name)

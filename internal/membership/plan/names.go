@@ -107,15 +107,3 @@ func (p *Planner) dependsOn(n *node, such func(cluster.RunID) bool) bool {
 		return i >= 0 && such(members[i].Run) && !slices.ContainsFunc(members, other)
 	})
 }
-
-// whyContested names another process that asks for n's name, if one does.
-func (p *Planner) whyContested(n *node) string {
-	switch others := p.claiming(n); {
-	case len(others) == 0:
-		return ""
-	case n.hasDisk(others[0].run):
-		return fmt.Sprintf("it runs on a copy of the folder of the process at %s, which may have writes that it lacks: stop one of the two", others[0].address)
-	default:
-		return fmt.Sprintf("the process at %s asks for its name, and is turned away", others[0].address)
-	}
-}

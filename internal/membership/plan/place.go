@@ -7,154 +7,31 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/detect"
-	"example.com/catena/internal/membership/state"
 )
 
-const (
-	// sampleSize is how many nodes a pick weighs beside the obvious ones. Up to
-	// that many it is exact, and beyond it the cost stays flat.
-	sampleSize = 128
-	// copysetsPerNode is about how many groups the first placement puts a node
-	// in. Fewer make batches larger and a loss of all copies rarer; more spread
-	// a failed node's work wider.
-	copysetsPerNode = 5
-)
-
-// cost ranks the candidates for a place. Earlier fields weigh more.
-type cost struct {
-	doubt, conflict         int
-	fit                     cluster.Fit
-	standing                standing
-	unheard, stranger, load int
-}
-
-func (c cost) less(o cost) bool {
-	return cmp.Or(c.doubt-o.doubt, c.conflict-o.conflict, int(c.fit-o.fit), int(c.standing-o.standing),
-		c.unheard-o.unheard, c.stranger-o.stranger, c.load-o.load) < 0
-}
-
-// conflict measures how likely n is to fail together with others.
-func conflict(n *node, others []*node) int {
-	total := 0
-	for _, o := range others {
-		if o != n && o.Host == n.Host {
-			total += len(others) + 1
-		}
-		if o != n && o.Rack == n.Rack {
-			total++
-		}
+// placeAdded gives homes to the added shards that have none. They are the last ones.
+func (p *Planner) placeAdded() {
+	if !p.state.Placed() || len(p.shards[len(p.shards)-1].home) > 0 {
+		return
 	}
-	return total
-}
-
-// markNeighbours marks and returns the nodes that share a chain with these or are about to, and notes with which.
-func (p *Planner) markNeighbours(nodes []*node) []*node {
-	p.mark++
-	var marked []*node
-	mark := func(o *node, i int) {
-		if o.mark != p.mark {
-			o.mark, o.linked = p.mark, 0
-			marked = append(marked, o)
+	for _, s := range p.shards {
+		if len(s.home) > 0 {
+			continue
 		}
-		o.linked |= 1 << i
-	}
-	for i, n := range nodes {
-		for _, id := range n.shards[:min(len(n.shards), sampleSize)] {
-			for _, o := range p.shards[id].members {
-				mark(o, i)
-			}
-			for _, o := range p.shards[id].courting {
-				mark(o, i)
+		var home []*node
+		for range p.settings.Replicas {
+			if n := p.pickHome(s, home); n != nil {
+				home = append(home, n)
 			}
 		}
-	}
-	return marked
-}
-
-// choice is the cheapest node so far, or nil.
-type choice struct {
-	node *node
-	cost cost
-}
-
-func (best *choice) weigh(n *node, c cost, accepted bool) {
-	if accepted && (best.node == nil || c.less(best.cost)) {
-		*best = choice{n, c}
-	}
-}
-
-// sample counts all nodes off, in an order of which any first part is a fair sample.
-func (p *Planner) sample() func(func(int, *node) bool) {
-	start := p.random.IntN(max(1, len(p.ring)))
-	return func(yield func(int, *node) bool) {
-		for i := range p.ring {
-			if !yield(i, p.ring[(start+i)%len(p.ring)]) {
-				return
-			}
+		if len(home) < p.settings.MinCopies {
+			return
 		}
+		slices.SortStableFunc(home, func(a, b *node) int { return cmp.Compare(a.load.homeHeads, b.load.homeHeads) })
+		slices.SortStableFunc(home[1:], func(a, b *node) int { return cmp.Compare(b.load.homeTails, a.load.homeTails) })
+		p.setHome(s, home)
+		p.touch(s)
 	}
-}
-
-// pick returns the cheapest node that rate accepts, or nil if there is none. It
-// weighs known, the neighbours of beside, which rate sees marked, and a sample.
-func (p *Planner) pick(beside, known []*node, rate func(*node) (cost, bool)) *node {
-	var best choice
-	weigh := func(n *node) bool {
-		c, ok := rate(n)
-		best.weigh(n, c, ok)
-		return ok
-	}
-	for _, n := range slices.Concat(known, p.markNeighbours(beside)) {
-		weigh(n)
-	}
-	weighed := 0
-	for _, n := range p.sample() {
-		if weigh(n) {
-			weighed++
-		}
-		if weighed == sampleSize {
-			break
-		}
-	}
-	return best.node
-}
-
-// suits reports whether n may become a home of s beside others.
-func (p *Planner) suits(s *shard, n *node, others []*node) bool {
-	if !n.welcome() || slices.Contains(others, n) || s.record.Alarmed(n.Node) || p.narrowWith(n, others) {
-		return false
-	}
-	// A member works with the chain, so any of the others from which a cut parts it are the ones to go.
-	if slices.Contains(s.members, n) {
-		return !n.farFrom(others)
-	}
-	return !n.partedFrom(others) && !n.unreachable(s.members)
-}
-
-// pickHome returns the best further home of s beside others.
-func (p *Planner) pickHome(s *shard, others []*node) *node {
-	return p.pick(others, nil, func(n *node) (cost, bool) {
-		return p.homeCost(s, n, others), p.suits(s, n, others)
-	})
-}
-
-// homeCost ranks a node that would be full after all others, and one without room last. It is still taken if there is no other, since it may get room.
-func (p *Planner) homeCost(s *shard, n *node, others []*node) cost {
-	c := cost{conflict: conflict(n, others), fit: p.fit(s, n), load: 2 * (n.load.homes + p.scale.surplus(n))}
-	c.doubt = int(max(c.fit-cluster.Tight, 0))
-	if n.mark != p.mark {
-		c.load++
-	}
-	return c
-}
-
-func (p *Planner) setHome(s *shard, home []*node) {
-	p.noteForecasts(s, home)
-	p.edit(s, func(r *state.ShardRecord) { r.Home = namesOf(home) })
-}
-
-func (p *Planner) welcomeNodes() []*node {
-	return slices.DeleteFunc(slices.Clone(p.ring), func(n *node) bool { return !n.welcome() })
 }
 
 // placeFirst gives every shard its home, once enough nodes have come. While
@@ -265,4 +142,24 @@ func (p *Planner) abandoned(s *shard, n *node) bool {
 		return true
 	}
 	return len(members) > 0 && (p.outgrown(s, n) || n.unreachable(s.members) && !slices.Contains(s.record.Holders(), n.Node))
+}
+
+// yieldsPlace reports whether the node at index i of a full home must make way for another rack.
+// One without a rack goes first, and otherwise the last.
+func (p *Planner) yieldsPlace(home []*node, i int) bool {
+	if len(home) != p.settings.Replicas || !p.narrow(home) {
+		return false
+	}
+	return !home[i].hasRack() || i == len(home)-1 && !slices.ContainsFunc(home, func(n *node) bool { return !n.hasRack() })
+}
+
+// noteSeparations records the cuts that keep home nodes out of s, so that the balance gives those no further shards.
+func (p *Planner) noteSeparations(s *shard) {
+	for _, n := range s.home {
+		for _, m := range s.members {
+			if n.health.Unreachable(m.health) && n.usable() && m.usable() && !slices.Contains(s.members, n) {
+				p.detector.Separate(n.health, m.health)
+			}
+		}
+	}
 }

@@ -304,3 +304,39 @@ func (p *Planner) rebuiltShard(memos []memo, absent []cluster.NodeName, fallback
 	r.Config.Recovery = &cluster.Recovery{Asked: r.Holders()}
 	return r
 }
+
+// countShown returns the highest Config.Count that the service or a caller knows of.
+func (p *Planner) countShown(callers []caller) int {
+	count := p.state.Shard(0).Config.Count
+	for _, c := range callers {
+		count = max(count, c.Count)
+		if len(c.Recalled) > p.settings.Shards && c.Binding.Settings.Shards == p.settings.Shards {
+			count = max(count, len(c.Recalled))
+		}
+		for _, m := range c.Memos {
+			count = max(count, m.Count)
+		}
+	}
+	return min(count, cluster.MaxShards)
+}
+
+// checkNumbers refuses a rebuild from copies that took part in two chains of one number, as an older copy of the service
+// may have ordered. A position then names two entries, and no recovery could tell the histories apart.
+func (p *Planner) checkNumbers(id cluster.ShardID, memos []memo) error {
+	ours := p.state.Past(id)
+	for _, m := range memos {
+		if !m.Held || m.Epoch == 0 || m.Taken != m.Epoch {
+			continue
+		}
+		issued, _ := ours.Find(m.Epoch)
+		reused := issued != nil && issued.Sum != 0 && issued.Sum != state.SumMembers(m.Members)
+		for _, other := range memos {
+			twin := other.Epoch == m.Epoch && !slices.Equal(other.Members, m.Members)
+			if other.Held && other.Taken >= m.Epoch && (twin || reused && ours.Contradicted(other.Memo) == 0) {
+				return fmt.Errorf("nodes %q and %q have different histories of shard %d under epoch %d, which an older copy of the service has used again: "+
+					"stop the nodes that have the one to give up, save their folders, empty them, and name them with --destroyed", m.from, other.from, id, m.Epoch)
+			}
+		}
+	}
+	return nil
+}

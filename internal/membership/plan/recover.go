@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -176,12 +177,6 @@ func unprovenOpenings(r *state.ShardRecord, e ending, t *tally) (openings []clus
 	return openings
 }
 
-// assembled reports whether the assembler of a sealed shard has its full copy.
-func (p *Planner) assembled(s *shard) bool {
-	a := s.record.Config.Recovery.Assembly
-	return a != nil && s.claim(p.node(a.Assembler.Node), a.Assembler).Assembled
-}
-
 func (p *Planner) watchAssembly(s *shard, a *cluster.Assembly) {
 	r, n := s.record, p.node(a.Assembler.Node)
 	if !r.AcceptLoss && r.Tip(a.Table, a.End).Compare(provenEntry(r)) < 0 {
@@ -291,4 +286,62 @@ func (s *shard) pieceOf(n *node, h *cluster.Holdings) piece {
 		logged.Database, c.Holdings = cluster.Position{}, &logged
 	}
 	return c
+}
+
+// epochScatter bounds the jump of a shard's epochs when it goes on from folders alone, or without nodes that may know better.
+// A later copy of the service may have used the next numbers, and two histories must never give one position to two entries.
+const epochScatter = 1_000_000
+
+// noteResumed records that no running member has vouched for the history of s, and which nodes have had no say.
+func (p *Planner) noteResumed(s *shard) {
+	p.edit(s, func(r *state.ShardRecord) { r.Resumed = p.synced })
+	if p.resumed == p.synced {
+		return
+	}
+	p.resumed = p.synced
+	for _, n := range p.ring {
+		if n.session == 0 && n.record.Name != "" && !n.record.Removed {
+			n.missed = cmp.Or(n.missed, p.synced)
+			p.save(n)
+		}
+	}
+}
+
+// has reports whether e continues the history of that name, as far as its table shows. The zero position names none yet.
+// Nothing continues the empty history: an operator who has seen no entry has made no choice among those that turn up.
+func (e ending) has(entry cluster.Position) bool {
+	if entry.Seq == 0 {
+		return entry.Epoch == 0 || e.tip.Seq == 0
+	}
+	return e.tip.Compare(entry) >= 0 && state.RiftsIn(e.table).Around(entry) == nil
+}
+
+// outreaches reports whether a word stands that was given for an entry which e lacks.
+func outreaches(r *state.ShardRecord, e ending) bool { return r.HasWord() && !e.has(r.Reach) }
+
+func forgetWord(r *state.ShardRecord) { r.AcceptLoss, r.Without = false, nil }
+
+// bindWord holds a word to all that has been within reach since it was given.
+func (p *Planner) bindWord(s *shard, t *tally) {
+	if s.record.HasWord() && t.best.has(s.record.Reach) && t.best.tip.Compare(s.record.Reach) > 0 {
+		p.edit(s, func(r *state.ShardRecord) { r.Reach = t.best.tip })
+	}
+}
+
+// dispensable returns the absent nodes that s waits for, unless something shows that the others lack writes.
+func (t *tally) dispensable(s *shard) []*node {
+	if t.survivor || s.record.AcceptLoss || t.shortfall(s.record, t.best, true) != noObstacle {
+		return nil
+	}
+	// After a rebuild the whole last chain may be among them. Nothing would then have sealed it, so it must not be running unheard.
+	return slices.DeleteFunc(slices.Clone(t.silent), func(n *node) bool {
+		return n.usable() || s.record.Unsure && !n.inContact() && !n.health.State.Down()
+	})
+}
+
+// due returns the nodes that were asked and may be about to report: those that can, and those of which a new leader knows nothing yet.
+func (t *tally) due() []*node {
+	return slices.DeleteFunc(slices.Clone(t.unreported), func(n *node) bool {
+		return !n.usable() && (n.session > 0 || n.health.State.Down())
+	})
 }

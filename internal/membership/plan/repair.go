@@ -265,3 +265,42 @@ func (p *Planner) open(s *shard) {
 		})
 	}
 }
+
+// severed reports whether a cannot reach b although both are alive.
+func (p *Planner) severed(s *shard, a, b *node) bool {
+	link := p.detector.Link(a.health, b.health, s.epochAt, s.stretch(2*p.options.Heartbeat))
+	switch {
+	case link.State != detect.Silent || p.until(s, link.ProvenAt):
+	case link.Awaits == b.health:
+		p.await(s, b)
+	default:
+		p.await(s, a)
+	}
+	return link.State == detect.Cut
+}
+
+// suspend ends the open epoch of a chain that must not or cannot go on. The next has the same
+// members, so that they stay full, and is never opened. A member that hears of it stops the chain.
+func (p *Planner) suspend(s *shard) {
+	if s.record.Config.Open {
+		p.set(s, nextEpoch(s.record, s.record.Config.Members))
+	}
+}
+
+// noteSwitch records the head's last freeze or thaw, unless its data has lost later ones. A head of release 0.5.0 gives no count.
+func (p *Planner) noteSwitch(s *shard) {
+	if len(s.members) == 0 {
+		return
+	}
+	head, _ := s.report(s.members[0])
+	known, ceded := &s.record.Config, head.Switch == cluster.SwitchedToCeded
+	frozen := ceded || head.Switch == cluster.SwitchedToFrozen
+	if head.Switch == "" || 0 < head.Switches && head.Switches < known.Switches {
+		return
+	}
+	if head.Switches != known.Switches || frozen != known.LastFrozen || ceded != known.LastCeded {
+		p.edit(s, func(r *state.ShardRecord) {
+			r.Config.Switches, r.Config.LastFrozen, r.Config.LastCeded = head.Switches, frozen, ceded
+		})
+	}
+}

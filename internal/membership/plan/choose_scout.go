@@ -122,25 +122,3 @@ func (d *proposal) orLighter(scout *node, others []*node) *node {
 		return scout
 	}
 }
-
-// awaitsChecks reports whether s should wait for checks that are under way. In a large cluster some always are, so the wait is bounded.
-func (p *Planner) awaitsChecks(s *shard, checking bool) bool {
-	if !checking || s.checkingSince == 0 {
-		s.checkingSince = 0
-		if checking {
-			s.checkingSince = p.now
-		}
-	}
-	return checking && p.until(s, s.checkingSince+2*p.patience()+p.detector.Leeway())
-}
-
-// noteSeparations records the cuts that keep home nodes out of s, so that the balance gives those no further shards.
-func (p *Planner) noteSeparations(s *shard) {
-	for _, n := range s.home {
-		for _, m := range s.members {
-			if n.health.Unreachable(m.health) && n.usable() && m.usable() && !slices.Contains(s.members, n) {
-				p.detector.Separate(n.health, m.health)
-			}
-		}
-	}
-}

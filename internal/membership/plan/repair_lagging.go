@@ -29,7 +29,3 @@ func (s *shard) atHome() bool {
 	}
 	return len(s.members) == len(s.home) && !slices.ContainsFunc(s.home, func(n *node) bool { return !slices.Contains(s.members, n) })
 }
-
-func (p *Planner) allWhole(name cluster.NodeName) bool {
-	return !slices.ContainsFunc(p.node(name).shards, func(id cluster.ShardID) bool { return !p.whole(p.shards[id]) })
-}

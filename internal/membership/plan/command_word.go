@@ -24,31 +24,10 @@ func (e ending) name(seal cluster.Epoch) cluster.Position {
 	return e.tip
 }
 
-// has reports whether e continues the history of that name, as far as its table shows. The zero position names none yet.
-// Nothing continues the empty history: an operator who has seen no entry has made no choice among those that turn up.
-func (e ending) has(entry cluster.Position) bool {
-	if entry.Seq == 0 {
-		return entry.Epoch == 0 || e.tip.Seq == 0
-	}
-	return e.tip.Compare(entry) >= 0 && state.RiftsIn(e.table).Around(entry) == nil
-}
-
-// outreaches reports whether a word stands that was given for an entry which e lacks.
-func outreaches(r *state.ShardRecord, e ending) bool { return r.HasWord() && !e.has(r.Reach) }
-
-func forgetWord(r *state.ShardRecord) { r.AcceptLoss, r.Without = false, nil }
-
 // giveWord comes before a word is recorded. One that is added to another is bound as that is.
 func giveWord(r *state.ShardRecord, reach cluster.Position) {
 	if !r.HasWord() {
 		r.Reach = reach
-	}
-}
-
-// bindWord holds a word to all that has been within reach since it was given.
-func (p *Planner) bindWord(s *shard, t *tally) {
-	if s.record.HasWord() && t.best.has(s.record.Reach) && t.best.tip.Compare(s.record.Reach) > 0 {
-		p.edit(s, func(r *state.ShardRecord) { r.Reach = t.best.tip })
 	}
 }
 
@@ -103,24 +82,6 @@ func (p *Planner) absentNodes(name string) ([]*node, error) {
 		return nil, fmt.Errorf("%q is up, so no recovery has to do without it", name)
 	}
 	return absent, nil
-}
-
-// dispensable returns the absent nodes that s waits for, unless something shows that the others lack writes.
-func (t *tally) dispensable(s *shard) []*node {
-	if t.survivor || s.record.AcceptLoss || t.shortfall(s.record, t.best, true) != noObstacle {
-		return nil
-	}
-	// After a rebuild the whole last chain may be among them. Nothing would then have sealed it, so it must not be running unheard.
-	return slices.DeleteFunc(slices.Clone(t.silent), func(n *node) bool {
-		return n.usable() || s.record.Unsure && !n.inContact() && !n.health.State.Down()
-	})
-}
-
-// due returns the nodes that were asked and may be about to report: those that can, and those of which a new leader knows nothing yet.
-func (t *tally) due() []*node {
-	return slices.DeleteFunc(slices.Clone(t.unreported), func(n *node) bool {
-		return !n.usable() && (n.session > 0 || n.health.State.Down())
-	})
 }
 
 // AcceptLoss lets a shard that cannot be recovered in full carry on from what

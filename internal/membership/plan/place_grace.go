@@ -11,9 +11,6 @@ import (
 // runs on the service's own clock, which adds up the time of all leaderships, their pauses included. Every Change carries
 // that clock, and while a grace period runs there is one in each Options.Patience.
 
-// LedFor says for how long this leadership has really lasted, where the caller's clock leaves some of that out.
-func (p *Planner) LedFor(d time.Duration) { p.clock = max(p.clock, p.ledFrom+d) }
-
 // noteAbsences follows the other decisions about s, so that it adds no Change to a failover.
 func (p *Planner) noteAbsences(s *shard) {
 	members := s.record.Config.Members

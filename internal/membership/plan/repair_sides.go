@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"strings"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/detect"
@@ -309,29 +308,5 @@ func (p *Planner) part(s *shard, cuts [][2]*node) {
 		if !slices.Contains(s.members, ends[0]) {
 			p.detector.Part(ends[0].health, ends[1].health)
 		}
-	}
-}
-
-// explainCutOff names the nodes that cannot join these for a cut, and reports whether there are any.
-func (p *Planner) explainCutOff(s *shard, nodes []*node, e *Explanation) (found bool) {
-	for _, n := range nodes {
-		var far []string
-		for _, o := range slices.Concat(s.home, s.scouts) {
-			if !slices.Contains(nodes, o) && o.usable() && n.health.Unreachable(o.health) && !slices.Contains(far, string(o.Node)) {
-				far = append(far, string(o.Node))
-			}
-		}
-		if len(far) > 0 {
-			found = true
-			e.note("the network does not connect %s with %s", n.Node, strings.Join(far, ", "))
-		}
-	}
-	return found
-}
-
-// explainCuts names the cuts that keep a chain short, or its home nodes out.
-func (p *Planner) explainCuts(s *shard, t *triage, e *Explanation) {
-	if len(t.cuts) > 0 || !p.whole(s) {
-		p.explainCutOff(s, s.members, e)
 	}
 }

@@ -3,7 +3,6 @@ package plan
 import (
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/state"
 )
 
@@ -85,84 +84,7 @@ func (p *Planner) narrowWith(n *node, others []*node) bool {
 	return !n.hasRack() || slices.ContainsFunc(others, func(o *node) bool { return o.Rack == n.Rack })
 }
 
-// yieldsPlace reports whether the node at index i of a full home must make way for another rack.
-// One without a rack goes first, and otherwise the last.
-func (p *Planner) yieldsPlace(home []*node, i int) bool {
-	if len(home) != p.settings.Replicas || !p.narrow(home) {
-		return false
-	}
-	return !home[i].hasRack() || i == len(home)-1 && !slices.ContainsFunc(home, func(n *node) bool { return !n.hasRack() })
-}
-
-// suspend ends the open epoch of a chain that must not or cannot go on. The next has the same
-// members, so that they stay full, and is never opened. A member that hears of it stops the chain.
-func (p *Planner) suspend(s *shard) {
-	if s.record.Config.Open {
-		p.set(s, nextEpoch(s.record, s.record.Config.Members))
-	}
-}
-
 // whole reports whether s can do without any copy outside its chain.
 func (p *Planner) whole(s *shard) bool {
 	return s.record.Config.Whole(p.settings.Replicas) && !p.narrow(s.members)
-}
-
-func (d *proposal) narrow() bool { return d.p.narrow(d.p.nodesOf(d.members)) }
-
-// spans reports whether m gives the chain its second rack, for new writes or for the full copies.
-func (d *proposal) spans(m cluster.Member) bool {
-	members := slices.DeleteFunc(slices.Clone(d.members), func(o cluster.Member) bool {
-		return m.Role == cluster.Full && o.Role != cluster.Full
-	})
-	nodes := d.p.nodesOf(members)
-	return !d.p.narrow(nodes) && d.p.narrow(without(nodes, d.p.node(m.Node)))
-}
-
-// explainRacks says where the copies of a chain are, if that is in too few racks.
-func (p *Planner) explainRacks(s *shard, t *triage, e *Explanation) {
-	e.Crowded = distinct(s.members, rackOf) < min(len(s.members), p.racks.wanted)
-	if full := s.fullNodes(); len(full) > 1 && p.narrow(full) {
-		e.OneRack = true
-		e.note("all its full copies are in %s", rackPhrase(full))
-	}
-	if len(t.cuts) > 0 {
-		return
-	}
-	left := slices.Clone(s.members)
-	for i, c := range t.of {
-		if c.fault() {
-			left = without(left, s.members[i])
-		}
-	}
-	p.explainWaitForRack(s, left, e)
-}
-
-// explainWaitForRack says so if these nodes cannot form a chain for want of a second
-// rack. Too few nodes are the plainer reason, so it leaves that case to others.
-func (p *Planner) explainWaitForRack(s *shard, nodes []*node, e *Explanation) {
-	if !p.narrow(nodes) || p.usableNodes() < p.settings.MinCopies {
-		return
-	}
-	d := proposal{p: p, s: s}
-	widens := func(n *node) bool { return !p.narrowWith(n, nodes) && d.eligible(n, nodes) }
-	if p.racks.lackSecond || !slices.ContainsFunc(p.ring, widens) {
-		e.NeedsRack = true
-		e.note("a chain needs two racks, and no node outside %s can join: start one in another rack", rackPhrase(nodes))
-		if p.racks.unknown > 0 {
-			e.note("each of the %d nodes that are absent since the rebuild counts as a rack, until it returns or is removed", p.racks.unknown)
-		}
-	}
-}
-
-// rackPhrase says where narrow nodes are.
-func rackPhrase(nodes []*node) string {
-	const rackless = "the nodes without --rack"
-	i := slices.IndexFunc(nodes, (*node).hasRack)
-	switch {
-	case i < 0:
-		return rackless
-	case distinct(nodes, rackOf) > 1:
-		return "rack " + nodes[i].Rack + " and " + rackless
-	}
-	return "rack " + nodes[i].Rack
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/membership/state"
 )
 
 // forfeits returns the ranges that a survey has taken from the shard, apart from those that an operator has dismissed.
@@ -33,16 +32,4 @@ func (s *shard) explainForfeits(e *Explanation) {
 		}), 0)
 		e.note("any writes to them that it has acknowledged since are lost (`catena discard %s --shard %d` ends this warning)", s.members[calm].Node, s.id)
 	}
-}
-
-// dismissForfeits ends that warning, and reports whether n is a member of a shard that had it.
-func (p *Planner) dismissForfeits(n *node, id cluster.ShardID) bool {
-	if int(id) >= len(p.shards) || indexOf(p.shards[id].record.Config.Members, n.Node) < 0 {
-		return false
-	}
-	forfeits := p.shards[id].forfeits()
-	for _, o := range forfeits {
-		p.edit(p.shards[id], func(r *state.ShardRecord) { r.ForfeitsSeen = max(r.ForfeitsSeen, o.Since) })
-	}
-	return len(forfeits) > 0
 }

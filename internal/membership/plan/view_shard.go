@@ -100,24 +100,6 @@ func (s *shard) damaged(n *node) bool {
 	return r.Damaged && !r.Erased
 }
 
-// noteSwitch records the head's last freeze or thaw, unless its data has lost later ones. A head of release 0.5.0 gives no count.
-func (p *Planner) noteSwitch(s *shard) {
-	if len(s.members) == 0 {
-		return
-	}
-	head, _ := s.report(s.members[0])
-	known, ceded := &s.record.Config, head.Switch == cluster.SwitchedToCeded
-	frozen := ceded || head.Switch == cluster.SwitchedToFrozen
-	if head.Switch == "" || 0 < head.Switches && head.Switches < known.Switches {
-		return
-	}
-	if head.Switches != known.Switches || frozen != known.LastFrozen || ceded != known.LastCeded {
-		p.edit(s, func(r *state.ShardRecord) {
-			r.Config.Switches, r.Config.LastFrozen, r.Config.LastCeded = head.Switches, frozen, ceded
-		})
-	}
-}
-
 // edit replaces s's record with a copy that f has changed. f must not write
 // through the copy's slices, which the old record shares.
 func (p *Planner) edit(s *shard, f func(*state.ShardRecord)) {
@@ -232,4 +214,32 @@ func namesOf(nodes []*node) []cluster.NodeName {
 
 func without(nodes []*node, n *node) []*node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(o *node) bool { return o == n })
+}
+
+// hasRoom reports whether the throttle lets n start a copy of s.
+func (p *Planner) hasRoom(s *shard, n *node) bool { return p.bottleneck(s, n) == nil }
+
+// bottleneck returns the node whose other copies keep n from starting one of s, or nil.
+// Any full member may be the source, so each counts for its share of one.
+func (p *Planner) bottleneck(s *shard, n *node) *node {
+	if n.load.copying >= p.options.Rebuilds {
+		return n
+	}
+	for _, source := range s.members {
+		if source.load.feeding >= p.options.Rebuilds*p.settings.Replicas {
+			return source
+		}
+	}
+	return nil
+}
+
+func (p *Planner) setHome(s *shard, home []*node) {
+	p.noteForecasts(s, home)
+	p.edit(s, func(r *state.ShardRecord) { r.Home = namesOf(home) })
+}
+
+// assembled reports whether the assembler of a sealed shard has its full copy.
+func (p *Planner) assembled(s *shard) bool {
+	a := s.record.Config.Recovery.Assembly
+	return a != nil && s.claim(p.node(a.Assembler.Node), a.Assembler).Assembled
 }

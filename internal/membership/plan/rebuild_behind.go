@@ -80,22 +80,6 @@ func surpassedBy(s *state.State, r *cluster.Registration) string {
 	return ""
 }
 
-// epochScatter bounds the jump of a shard's epochs when it goes on from folders alone, or without nodes that may know better.
-// A later copy of the service may have used the next numbers, and two histories must never give one position to two entries.
-const epochScatter = 1_000_000
-
-// Begin returns a leader's first change, which may change nothing. To the members that follow, it shows that any restart is on record.
-func (p *Planner) Begin() *state.Change {
-	p.sync()
-	return p.firstChange()
-}
-
-func (p *Planner) firstChange() *state.Change {
-	// A change with no clock would raise the map's version.
-	p.clock, p.clockDue = max(p.clock, 1), true
-	return p.change()
-}
-
 // halt returns the change that records the service as behind, and its forks, unless that has been
 // made. Only a true leader can commit it, so one that has merely been deposed, and
 // is behind for that reason, does no harm.

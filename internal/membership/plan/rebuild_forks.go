@@ -22,21 +22,6 @@ func (Fork) Error() string {
 
 func (Fork) Unwrap() error { return state.ErrBehind }
 
-// noteResumed records that no running member has vouched for the history of s, and which nodes have had no say.
-func (p *Planner) noteResumed(s *shard) {
-	p.edit(s, func(r *state.ShardRecord) { r.Resumed = p.synced })
-	if p.resumed == p.synced {
-		return
-	}
-	p.resumed = p.synced
-	for _, n := range p.ring {
-		if n.session == 0 && n.record.Name != "" && !n.record.Removed {
-			n.missed = cmp.Or(n.missed, p.synced)
-			p.save(n)
-		}
-	}
-}
-
 // missedBy returns the NodeRecord.Missed of a node. One that the service has never heard of has missed everything.
 func missedBy(s *state.State, name cluster.NodeName) cluster.MapVersion {
 	return cmp.Or(s.Node(name), &state.NodeRecord{Missed: 1}).Missed

@@ -204,23 +204,6 @@ func (d *proposal) awaitsReturn() bool {
 	return slices.ContainsFunc(d.s.home, returns) && d.p.until(d.s, d.s.faultAt+hiccupPatience*d.p.options.Patience)
 }
 
-// hasRoom reports whether the throttle lets n start a copy of s.
-func (p *Planner) hasRoom(s *shard, n *node) bool { return p.bottleneck(s, n) == nil }
-
-// bottleneck returns the node whose other copies keep n from starting one of s, or nil.
-// Any full member may be the source, so each counts for its share of one.
-func (p *Planner) bottleneck(s *shard, n *node) *node {
-	if n.load.copying >= p.options.Rebuilds {
-		return n
-	}
-	for _, source := range s.members {
-		if source.load.feeding >= p.options.Rebuilds*p.settings.Replicas {
-			return source
-		}
-	}
-	return nil
-}
-
 // doubts reports whether n may have failed along with a member of s. Machines
 // often fail together, and the leader knows it only of those that it has asked.
 func (p *Planner) doubts(s *shard, n *node) bool {
@@ -296,4 +279,15 @@ func (d *proposal) actingHead(full []cluster.Member) int {
 		}
 	}
 	return best
+}
+
+func (d *proposal) narrow() bool { return d.p.narrow(d.p.nodesOf(d.members)) }
+
+// spans reports whether m gives the chain its second rack, for new writes or for the full copies.
+func (d *proposal) spans(m cluster.Member) bool {
+	members := slices.DeleteFunc(slices.Clone(d.members), func(o cluster.Member) bool {
+		return m.Role == cluster.Full && o.Role != cluster.Full
+	})
+	nodes := d.p.nodesOf(members)
+	return !d.p.narrow(nodes) && d.p.narrow(without(nodes, d.p.node(m.Node)))
 }

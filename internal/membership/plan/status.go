@@ -222,3 +222,51 @@ func (p *Planner) usableNodes() int {
 	}
 	return count
 }
+
+// whyContested names another process that asks for n's name, if one does.
+func (p *Planner) whyContested(n *node) string {
+	switch others := p.claiming(n); {
+	case len(others) == 0:
+		return ""
+	case n.hasDisk(others[0].run):
+		return fmt.Sprintf("it runs on a copy of the folder of the process at %s, which may have writes that it lacks: stop one of the two", others[0].address)
+	default:
+		return fmt.Sprintf("the process at %s asks for its name, and is turned away", others[0].address)
+	}
+}
+
+// Access returns a shard's access, as its head last reported it.
+func (p *Planner) Access(id cluster.ShardID) cluster.Access { return p.shards[id].access }
+
+// Backlog returns the archive that a shard's head last reported to be behind.
+func (p *Planner) Backlog(id cluster.ShardID) (archive string, behind bool) {
+	if s := p.shards[id]; len(s.members) > 0 {
+		head, _ := s.report(s.members[0])
+		return head.Archive, head.Backlog
+	}
+	return "", false
+}
+
+// Unchecked returns cluster.Report.Unchecked, as the shard's head last reported it.
+func (p *Planner) Unchecked(id cluster.ShardID) string { return p.shards[id].unchecked }
+
+// Rivals returns the nodes of one history, if a shard waits for a choice between two.
+func (p *Planner) Rivals(id cluster.ShardID) []cluster.NodeName {
+	s := p.shards[id]
+	if recovery := s.record.Config.Recovery; recovery == nil || recovery.Assembly != nil {
+		return nil
+	}
+	return namesOf(p.rivalsUp(s, p.tally(s)))
+}
+
+// Irreplaceable reports whether a node is short of room, and would stay in all its chains if its disk were full.
+// Its heads then have no reason to hold writes back.
+func (p *Planner) Irreplaceable(name cluster.NodeName) bool {
+	n := p.nodes[name]
+	return n != nil && n.lowOnRoom() && !slices.ContainsFunc(n.shards, func(id cluster.ShardID) bool {
+		s := p.shards[id]
+		d, i := proposal{p: p, s: s, members: s.record.Config.Members}, slices.Index(s.members, n)
+		// A chain that has just let the node go may not have told it yet.
+		return i < 0 && (s.changed || !s.record.Config.Open) || i >= 0 && d.relievedOf(i) != nil
+	})
+}

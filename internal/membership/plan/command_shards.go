@@ -56,49 +56,23 @@ func (p *Planner) absentSinceRebuild() (names []cluster.NodeName) {
 	return names
 }
 
-// placeAdded gives homes to the added shards that have none. They are the last ones.
-func (p *Planner) placeAdded() {
-	if !p.state.Placed() || len(p.shards[len(p.shards)-1].home) > 0 {
-		return
-	}
+// LostRanges returns the hashes that no shard owns. It names none while a range may be between two owners, or a table is not certain.
+func (p *Planner) LostRanges() []cluster.HashRange {
+	var owned []cluster.Ownership
+	var founded cluster.Hash
 	for _, s := range p.shards {
-		if len(s.home) > 0 {
-			continue
+		config := &s.record.Config
+		known := config.Open && s.claim(s.members[0], config.Members[0].Peer).Epoch == config.Epoch
+		if !known || config.Spell.Moving() || s.access == cluster.Surveying || s.access.LacksRestore() {
+			return nil
 		}
-		var home []*node
-		for range p.settings.Replicas {
-			if n := p.pickHome(s, home); n != nil {
-				home = append(home, n)
-			}
+		table := config.Ranges
+		if int(s.id) < p.settings.Shards {
+			founding := cluster.Owners{Founders: p.settings.Shards}.At(founded)
+			table, founded = cluster.Latest([]cluster.RangeTable{table, {founding}}), founding.Last+1
 		}
-		if len(home) < p.settings.MinCopies {
-			return
-		}
-		slices.SortStableFunc(home, func(a, b *node) int { return cmp.Compare(a.load.homeHeads, b.load.homeHeads) })
-		slices.SortStableFunc(home[1:], func(a, b *node) int { return cmp.Compare(b.load.homeTails, a.load.homeTails) })
-		p.setHome(s, home)
-		p.touch(s)
+		owned = append(owned, slices.DeleteFunc(slices.Clone(table), func(o cluster.Ownership) bool { return o.Shard != s.id })...)
 	}
-}
-
-// doubtRanges closes the shard until it has compared its ranges with all others', if ranges may move.
-func doubtRanges(r *state.ShardRecord) {
-	if r.Config.Count > 0 {
-		r.Config.Doubt = r.Config.Epoch
-	}
-}
-
-// countShown returns the highest Config.Count that the service or a caller knows of.
-func (p *Planner) countShown(callers []caller) int {
-	count := p.state.Shard(0).Config.Count
-	for _, c := range callers {
-		count = max(count, c.Count)
-		if len(c.Recalled) > p.settings.Shards && c.Binding.Settings.Shards == p.settings.Shards {
-			count = max(count, len(c.Recalled))
-		}
-		for _, m := range c.Memos {
-			count = max(count, m.Count)
-		}
-	}
-	return min(count, cluster.MaxShards)
+	lost, _ := cluster.Unowned(owned, cluster.AllHashes) // a range with two owners is not lost
+	return lost
 }

@@ -50,28 +50,6 @@ func (n *node) is(state detect.State) bool { return n.health.State == state }
 
 func (n *node) inContact() bool { return n.health.State.InContact() }
 
-// Hears reports whether the heartbeats of a node that has registered arrive.
-func (p *Planner) Hears(name cluster.NodeName) bool { return p.node(name).inContact() }
-
-// Limits returns how long a node may be silent, and a disk stalled, at present.
-func (p *Planner) Limits() (silence, stall time.Duration) { return p.detector.Limits() }
-
-// ReportAfter returns how long a neighbour may be silent before a node should report that.
-func (p *Planner) ReportAfter() time.Duration { return p.detector.ReportAfter() }
-
-// severed reports whether a cannot reach b although both are alive.
-func (p *Planner) severed(s *shard, a, b *node) bool {
-	link := p.detector.Link(a.health, b.health, s.epochAt, s.stretch(2*p.options.Heartbeat))
-	switch {
-	case link.State != detect.Silent || p.until(s, link.ProvenAt):
-	case link.Awaits == b.health:
-		p.await(s, b)
-	default:
-		p.await(s, a)
-	}
-	return link.State == detect.Cut
-}
-
 // partedFrom reports whether a cut has lately separated n from one of others.
 func (n *node) partedFrom(others []*node) bool {
 	return slices.ContainsFunc(others, func(o *node) bool { return n.health.PartedFrom(o.health) })
@@ -101,4 +79,8 @@ func (p *Planner) patience() time.Duration { return p.detector.Patience() }
 // has not opened. However slow its nodes are, one is then left alone long enough.
 func (s *shard) stretch(d time.Duration) time.Duration {
 	return d << min(max(s.unopened-2, 0), maxDoublings)
+}
+
+func (p *Planner) allWhole(name cluster.NodeName) bool {
+	return !slices.ContainsFunc(p.node(name).shards, func(id cluster.ShardID) bool { return !p.whole(p.shards[id]) })
 }

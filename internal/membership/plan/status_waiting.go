@@ -128,3 +128,20 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 	}
 	e.note("bring back a disk that has the data, or accept the loss (`catena accept-loss %d`)", s.id)
 }
+
+// explainRivals says which nodes have which history, and reports whether that is what s waits for.
+func (p *Planner) explainRivals(s *shard, t *tally, e *Explanation) bool {
+	rivals := p.rivals(s, t)
+	if len(rivals) == 0 || !s.record.Unsure || s.record.AcceptLoss {
+		return false
+	}
+	var others []*node
+	for _, c := range t.pieces {
+		if c.Last.Seq > 0 && !slices.Contains(rivals, c.from) {
+			others = append(others, c.from)
+		}
+	}
+	e.note("the shard has two histories, since it went on from older folders or without some nodes: one is on %s, and the other on %s. "+
+		"Stop the nodes that have the one to give up, and once they show as down, accept the loss (`catena accept-loss %d`)", e.waitFor(rivals...), e.waitFor(others...), s.id)
+	return true
+}

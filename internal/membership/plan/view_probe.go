@@ -3,8 +3,6 @@ package plan
 import (
 	"slices"
 	"time"
-
-	"example.com/catena/internal/base/cluster"
 )
 
 // awaiting is what hangs on a node's next heartbeat. A new epoch names only nodes that have answered.
@@ -14,20 +12,6 @@ type awaiting struct {
 	// courted counts the shards that would make the node a stand-in.
 	courted int
 }
-
-// Probes returns the runs that must be asked for a heartbeat now. Call it after Plan.
-func (p *Planner) Probes(now time.Duration) []cluster.Peer {
-	p.advance(now)
-	return p.detector.Probes()
-}
-
-// Checks returns the peers whose links a probe of that node must have it try.
-func (p *Planner) Checks(name cluster.NodeName) []cluster.Peer {
-	return p.detector.Checks(p.node(name).health)
-}
-
-// HasWork reports whether an event has left a shard to decide.
-func (p *Planner) HasWork() bool { return len(p.dirty) > 0 }
 
 // await asks n, and has s decided again when it answers.
 func (p *Planner) await(s *shard, n *node) {

@@ -55,23 +55,9 @@ func (p *Planner) doubtFormerOwners(s *shard, table cluster.RangeTable) {
 	}
 }
 
-// LostRanges returns the hashes that no shard owns. It names none while a range may be between two owners, or a table is not certain.
-func (p *Planner) LostRanges() []cluster.HashRange {
-	var owned []cluster.Ownership
-	var founded cluster.Hash
-	for _, s := range p.shards {
-		config := &s.record.Config
-		known := config.Open && s.claim(s.members[0], config.Members[0].Peer).Epoch == config.Epoch
-		if !known || config.Spell.Moving() || s.access == cluster.Surveying || s.access.LacksRestore() {
-			return nil
-		}
-		table := config.Ranges
-		if int(s.id) < p.settings.Shards {
-			founding := cluster.Owners{Founders: p.settings.Shards}.At(founded)
-			table, founded = cluster.Latest([]cluster.RangeTable{table, {founding}}), founding.Last+1
-		}
-		owned = append(owned, slices.DeleteFunc(slices.Clone(table), func(o cluster.Ownership) bool { return o.Shard != s.id })...)
+// doubtRanges closes the shard until it has compared its ranges with all others', if ranges may move.
+func doubtRanges(r *state.ShardRecord) {
+	if r.Config.Count > 0 {
+		r.Config.Doubt = r.Config.Epoch
 	}
-	lost, _ := cluster.Unowned(owned, cluster.AllHashes) // a range with two owners is not lost
-	return lost
 }

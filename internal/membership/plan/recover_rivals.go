@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"fmt"
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
@@ -79,51 +78,4 @@ func (p *Planner) rivalsUp(s *shard, t *tally) []*node {
 	up := *t
 	up.pieces = t.sources
 	return p.rivals(s, &up)
-}
-
-// Rivals returns the nodes of one history, if a shard waits for a choice between two.
-func (p *Planner) Rivals(id cluster.ShardID) []cluster.NodeName {
-	s := p.shards[id]
-	if recovery := s.record.Config.Recovery; recovery == nil || recovery.Assembly != nil {
-		return nil
-	}
-	return namesOf(p.rivalsUp(s, p.tally(s)))
-}
-
-// checkNumbers refuses a rebuild from copies that took part in two chains of one number, as an older copy of the service
-// may have ordered. A position then names two entries, and no recovery could tell the histories apart.
-func (p *Planner) checkNumbers(id cluster.ShardID, memos []memo) error {
-	ours := p.state.Past(id)
-	for _, m := range memos {
-		if !m.Held || m.Epoch == 0 || m.Taken != m.Epoch {
-			continue
-		}
-		issued, _ := ours.Find(m.Epoch)
-		reused := issued != nil && issued.Sum != 0 && issued.Sum != state.SumMembers(m.Members)
-		for _, other := range memos {
-			twin := other.Epoch == m.Epoch && !slices.Equal(other.Members, m.Members)
-			if other.Held && other.Taken >= m.Epoch && (twin || reused && ours.Contradicted(other.Memo) == 0) {
-				return fmt.Errorf("nodes %q and %q have different histories of shard %d under epoch %d, which an older copy of the service has used again: "+
-					"stop the nodes that have the one to give up, save their folders, empty them, and name them with --destroyed", m.from, other.from, id, m.Epoch)
-			}
-		}
-	}
-	return nil
-}
-
-// explainRivals says which nodes have which history, and reports whether that is what s waits for.
-func (p *Planner) explainRivals(s *shard, t *tally, e *Explanation) bool {
-	rivals := p.rivals(s, t)
-	if len(rivals) == 0 || !s.record.Unsure || s.record.AcceptLoss {
-		return false
-	}
-	var others []*node
-	for _, c := range t.pieces {
-		if c.Last.Seq > 0 && !slices.Contains(rivals, c.from) {
-			others = append(others, c.from)
-		}
-	}
-	e.note("the shard has two histories, since it went on from older folders or without some nodes: one is on %s, and the other on %s. "+
-		"Stop the nodes that have the one to give up, and once they show as down, accept the loss (`catena accept-loss %d`)", e.waitFor(rivals...), e.waitFor(others...), s.id)
-	return true
 }

@@ -2,8 +2,6 @@ package plan
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -175,55 +173,6 @@ func (n *node) welcome() bool { return n.usable() && !n.health.Held && !n.record
 // hasDisk reports whether the node's folder still has what that run wrote.
 func (n *node) hasDisk(run cluster.RunID) bool { return slices.Contains(n.Runs, run) }
 
-// Register starts a session. After it the node must send all its reports again.
-// After a refusal it may try again.
-func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
-	p.advance(now)
-	if r.Node == "" || r.Run == 0 {
-		return errors.New("a node must register with a name and a run ID")
-	}
-	if err := p.refuseOldProgram(&r); err != nil {
-		return err
-	}
-	if err := p.admit(&r); err != nil {
-		return err
-	}
-	if err := p.checkProgram(&r); err != nil {
-		return err
-	}
-	if err := p.checkRackName(&r); err != nil {
-		return err
-	}
-	n := p.node(r.Node)
-	if err := p.checkClaim(n, &r); err != nil {
-		return err
-	}
-	if err := p.checkFolderLevel(&r); err != nil {
-		return err
-	}
-	if n.Run == 0 {
-		p.arrivalAt = p.now
-	}
-	p.heard(n)
-	p.noteMemos(n, r.Memos)
-	n.Registration, n.Memos = r, nil
-	n.session++
-	n.listedCopies, n.presence = false, cluster.OutOfReach
-	p.noteFolder(n, r.Memos)
-	p.restart.reviewed = false
-	p.detector.Register(n.health, n.Run, n.Rack)
-	p.enrol(n)
-	p.save(n)
-	p.touchNode(n)
-	return nil
-}
-
-// Concerns returns the shards that concern a node which has registered. Any that
-// a Change in flight adds to them will come with that Change.
-func (p *Planner) Concerns(name cluster.NodeName) []cluster.ShardID {
-	return slices.Clone(p.node(name).shards)
-}
-
 // registered returns peer's node, or nil if peer is not its registered run.
 func (p *Planner) registered(peer cluster.Peer) *node {
 	if n := p.nodes[peer.Node]; n != nil && n.session > 0 && n.Run == peer.Run {
@@ -232,74 +181,26 @@ func (p *Planner) registered(peer cluster.Peer) *node {
 	return nil
 }
 
-// Heartbeat takes a node's health. An error means that the run has been
-// replaced or removed, or that the service is behind, and the session should end.
-func (p *Planner) Heartbeat(now time.Duration, peer cluster.Peer, h cluster.Health) error {
-	p.advance(now)
-	n := p.registered(peer)
-	if n == nil {
-		return fmt.Errorf("run %q is not registered", peer)
-	}
-	if err := p.Halted(); err != nil {
-		return err
-	}
-	if err := p.checkProgram(&n.Registration); err != nil {
-		return err
-	}
-	n.Levels = n.Levels.Join(h.Levels)
-	if !n.listedCopies {
-		n.listedCopies = true
-		for _, s := range p.alarmedShards(n) {
-			p.touch(s)
+// needing returns the shards that cannot do without n yet: those in whose chains it is, those that
+// must look at its copy, and those that are not whole and of which it may hold a piece.
+func (p *Planner) needing(n *node) (shards []*shard) {
+	for _, id := range n.shards {
+		s := p.shards[id]
+		if r := s.record; slices.Contains(s.members, n) || r.Barred(n.Node) || !p.whole(s) && slices.Contains(r.Holders(), n.Node) {
+			shards = append(shards, s)
 		}
 	}
-	p.heard(n)
-	p.detector.Heartbeat(n.health, h)
+	return shards
+}
+
+// listed returns the node that has this name in the map, or nil.
+func (p *Planner) listed(name cluster.NodeName) *node {
+	if n := p.nodes[name]; n != nil && n.record.Name != "" && !n.record.Removed {
+		return n
+	}
 	return nil
 }
 
-// Disconnected says that a session's connection has closed. With a neighbour's
-// word that is enough to declare the node failed, with no wait for silence.
-func (p *Planner) Disconnected(now time.Duration, peer cluster.Peer) {
-	p.advance(now)
-	if n := p.registered(peer); n != nil {
-		p.detector.Disconnected(n.health)
-	}
-}
-
-// Access returns a shard's access, as its head last reported it.
-func (p *Planner) Access(id cluster.ShardID) cluster.Access { return p.shards[id].access }
-
-// Backlog returns the archive that a shard's head last reported to be behind.
-func (p *Planner) Backlog(id cluster.ShardID) (archive string, behind bool) {
-	if s := p.shards[id]; len(s.members) > 0 {
-		head, _ := s.report(s.members[0])
-		return head.Archive, head.Backlog
-	}
-	return "", false
-}
-
-// Unchecked returns cluster.Report.Unchecked, as the shard's head last reported it.
-func (p *Planner) Unchecked(id cluster.ShardID) string { return p.shards[id].unchecked }
-
-// Report takes a replica's report. One from a run that is not registered is ignored.
-func (p *Planner) Report(now time.Duration, peer cluster.Peer, r cluster.Report) {
-	p.advance(now)
-	n := p.registered(peer)
-	if n == nil || r.Shard >= cluster.MaxShards {
-		return
-	}
-	s := p.shardOrAwaited(r.Shard)
-	before, _ := s.report(n)
-	s.reports = slices.DeleteFunc(s.reports, func(old report) bool { return old.from == n || old.stale() })
-	s.reports = append(s.reports, report{Report: r, from: n, session: n.session})
-	if len(s.members) > 0 && s.members[0] == n {
-		s.access, s.unchecked = r.Access, r.Unchecked
-	}
-	if r.Committed.Epoch == s.record.Config.LastOpened() {
-		s.committed = later(s.committed, r.Committed)
-	}
-	if !r.OnlyAdvances(before) && int(s.id) < len(p.shards) {
-		p.touch(s)
-	}
+func (p *Planner) welcomeNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(p.ring), func(n *node) bool { return !n.welcome() })
 }

@@ -3,9 +3,6 @@ package plan
 import (
 	"cmp"
 	"slices"
-	"time"
-
-	"example.com/catena/internal/base/cluster"
 )
 
 // A shard's weight is what it has had in three of four readings, which span Options.WeighOver.
@@ -53,14 +50,6 @@ func (w weight) at(i, length int) burden {
 		b[inWork] += w.tailReads
 	}
 	return b
-}
-
-// ReportCalls takes the rates of a node's replicas. One from a run that is not registered is ignored.
-func (p *Planner) ReportCalls(now time.Duration, peer cluster.Peer, calls map[cluster.ShardID]cluster.Calls) {
-	p.advance(now)
-	if n := p.registered(peer); n != nil {
-		n.calls = calls
-	}
 }
 
 // reading returns s's weight by the last reports.
