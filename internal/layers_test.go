@@ -9,8 +9,9 @@ import (
 
 // orders has some folders' subfolders, from the bottom up. "." stands for the package in the folder itself.
 var orders = map[string][]string{
-	"internal":        {"base", "dispatch", "admin", "storage", "replication", "membership", "gateway", "backup", "node", "cli", "check"},
-	"internal/backup": {"target", "retry", "format", "scripted", "load", "protocol", "serve", "control", "take", "restore", "partition", "namedids", "jsonl", "."},
+	"internal":            {"base", "dispatch", "admin", "storage", "replication", "membership", "gateway", "backup", "node", "cli", "check"},
+	"internal/backup":     {"target", "retry", "format", "scripted", "load", "protocol", "serve", "control", "take", "restore", "partition", "namedids", "jsonl", "."},
+	"internal/membership": {"state", "detect", "plan", "feed", "group", "agent", "."},
 }
 
 // rank returns the place of a package in a folder's order, which is -1 if that lacks it.

@@ -37,7 +37,7 @@ func TestANodeThatKnowsTheChangeInFlightHaltsNothingAndOneThatKnowsMoreDoes(t *t
 			check(t, s.state.Apply(&state.Change{Format: state.Format, Base: s.state.Version()}))
 			s.endChange(nil)
 			take()
-			if err := s.planner.Halted(); !errors.Is(err, want) {
+			if err := s.planner.Rebuilder.Halted(); !errors.Is(err, want) {
 				t.Errorf("a node that is %d ahead gives %v", ahead, err)
 			}
 			if want == nil && (!c.inSession() || !c.audience) {

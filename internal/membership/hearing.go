@@ -93,7 +93,7 @@ func (s *service) missedNodes(except map[cluster.NodeName]time.Time) []cluster.N
 	if s.planner == nil {
 		return nil
 	}
-	names := slices.DeleteFunc(s.planner.Missed(), func(name cluster.NodeName) bool { return !except[name].IsZero() })
+	names := slices.DeleteFunc(s.planner.Status.Missed(), func(name cluster.NodeName) bool { return !except[name].IsZero() })
 	rand.Shuffle(len(names), reflect.Swapper(names))
 	return names[:min(len(names), mostAsked)]
 }

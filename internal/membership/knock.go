@@ -23,7 +23,7 @@ func (s *service) knock(ctx context.Context, r *cluster.Registration) {
 	if planner == nil {
 		return
 	}
-	holder, address, contested := planner.Predecessor(r)
+	holder, address, contested := planner.Registrar.Predecessor(r)
 	if !contested {
 		return
 	}
@@ -36,5 +36,5 @@ func (s *service) knock(ctx context.Context, r *cluster.Registration) {
 	s.mu.Unlock()
 	presence := mesh.Knock(ctx, &s.options.Network, address, holder.Run, quickKnock)
 	s.mu.Lock()
-	planner.Knocked(holder, presence)
+	planner.Registrar.Knocked(holder, presence)
 }

@@ -16,13 +16,13 @@ func (s *service) upgrade(ctx context.Context, level release.Level) error {
 	members := admin.Upgrade{To: level}
 	members.AwaitMembers(describeMembers(s.group.Survey(ctx)))
 	return s.commit(ctx, func(p *plan.Planner) (*state.Change, error) {
-		if err := p.Halted(); err != nil {
+		if err := p.Rebuilder.Halted(); err != nil {
 			return nil, err
 		}
 		if len(members.WaitsFor) > 0 && level > s.state.Levels().Pinned {
 			return nil, fmt.Errorf("%v", &members)
 		}
-		return p.Upgrade(level)
+		return p.Upgrader.Upgrade(level)
 	})
 }
 
@@ -41,7 +41,7 @@ func describeUpgrade(p *plan.Planner, levels release.Levels, status *admin.Statu
 			u.WaitsFor = append(u.WaitsFor, admin.UpgradeWait{Node: name, Reason: reason})
 		}
 	}
-	nodes := p.Laggards(u.To)
+	nodes := p.Upgrader.Laggards(u.To)
 	await(admin.OlderProgram, nodes.Older)
 	await(admin.Unheard, nodes.Unheard)
 	await(admin.Storing, nodes.Storing)

@@ -72,18 +72,18 @@ func (s *service) bulletinFor(n *narrator) (_ *bulletin, ledSince time.Time) {
 	if n.chart != nil {
 		since = n.chart.Version
 	}
-	b := &bulletin{delta: s.state.Delta(since), grave: map[cluster.ShardID]plan.Explanation{}, long: s.planner.Stoppages(longRepair, maxLongRepairs)}
+	b := &bulletin{delta: s.state.Delta(since), grave: map[cluster.ShardID]plan.Explanation{}, long: s.planner.Status.Stoppages(longRepair, maxLongRepairs)}
 	for _, node := range b.delta.Nodes {
-		b.nodes = s.planner.AppendNode(b.nodes, node.Name)
+		b.nodes = s.planner.Status.AppendNode(b.nodes, node.Name)
 	}
 	for name, node := range n.nodes {
 		if node.State == cluster.NodeSlow && b.delta.Version != since {
-			b.nodes = s.planner.AppendNode(b.nodes, name)
+			b.nodes = s.planner.Status.AppendNode(b.nodes, name)
 		}
 	}
 	for _, c := range b.delta.Shards {
 		if r := s.state.Shard(c.Shard); c.Recovery != nil || len(r.Alarms)+len(r.Aside) > 0 {
-			b.grave[c.Shard] = s.planner.Explain(c.Shard)
+			b.grave[c.Shard] = s.planner.Status.Explain(c.Shard)
 		}
 	}
 	return b, s.ledSince

@@ -117,16 +117,16 @@ func (s *service) recoverWithout(ctx context.Context, r admin.Request, members [
 
 func decideCall(p *plan.Planner, path string, r admin.Request) (*state.Change, error) {
 	if path == admin.RebuildPath {
-		return p.Rebuild(plan.Attestation{Nodes: r.Nodes, Stopped: r.Stopped, Destroyed: r.Destroyed}, rand.Uint32())
+		return p.Rebuilder.Rebuild(plan.Attestation{Nodes: r.Nodes, Stopped: r.Stopped, Destroyed: r.Destroyed}, rand.Uint32())
 	}
-	if err := cmp.Or(p.Halted(), p.BelowLowest()); err != nil {
+	if err := cmp.Or(p.Rebuilder.Halted(), p.Upgrader.BelowLowest()); err != nil {
 		return nil, err
 	}
 	if r.Follows == 0 || path == admin.AddShardsPath {
 		// The command of release 0.6.0 names no version, and a number of shards is right at any.
 		return decideWord(p, path, r)
 	}
-	change, err := p.Following(r.Follows, func() (*state.Change, error) { return decideWord(p, path, r) })
+	change, err := p.Commands.Following(r.Follows, func() (*state.Change, error) { return decideWord(p, path, r) })
 	if errors.Is(err, plan.ErrOvertaken) || errors.Is(err, plan.ErrReportsDue) {
 		err = admin.Overtaken(err)
 	}
@@ -136,21 +136,21 @@ func decideCall(p *plan.Planner, path string, r admin.Request) (*state.Change, e
 func decideWord(p *plan.Planner, path string, r admin.Request) (*state.Change, error) {
 	switch path {
 	case admin.RecoverPath:
-		return p.RecoverWithout(r.Without)
+		return p.Commands.RecoverWithout(r.Without)
 	case admin.DestroyedPath:
-		return p.DeclareDestroyed(r.Node)
+		return p.Commands.DeclareDestroyed(r.Node)
 	case admin.AcceptLossPath:
-		return p.AcceptLoss(*r.Shard)
+		return p.Commands.AcceptLoss(*r.Shard)
 	case admin.DiscardPath:
-		return p.Discard(r.Node, r.Shard)
+		return p.Commands.Discard(r.Node, r.Shard)
 	case admin.AddShardsPath:
-		return p.AddShards(r.Shards)
+		return p.Commands.AddShards(r.Shards)
 	case admin.DrainPath:
-		return p.Drain(r.Node)
+		return p.Commands.Drain(r.Node)
 	case admin.UndrainPath:
-		return p.Undrain(r.Node)
+		return p.Commands.Undrain(r.Node)
 	case admin.RemovePath:
-		return p.Remove(r.Node)
+		return p.Commands.Remove(r.Node)
 	}
 	return nil, fmt.Errorf("there is no call %s", path)
 }

@@ -21,7 +21,7 @@ func (s *service) remove(ctx context.Context, r admin.Request) error {
 	var at cluster.MapVersion
 	err := s.commit(ctx, func(p *plan.Planner) (*state.Change, error) {
 		if at = s.state.RemovedAt(r.Node); at > 0 {
-			return nil, p.Halted()
+			return nil, p.Rebuilder.Halted()
 		}
 		at = s.state.Version() + 1
 		return decideCall(p, admin.RemovePath, r)

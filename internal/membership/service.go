@@ -148,7 +148,7 @@ func (s *service) run(ctx context.Context) error {
 }
 
 func (s *service) planLocked(p *plan.Planner) (*state.Change, error) {
-	if s.begun != s.term && p.Halted() == nil {
+	if s.begun != s.term && p.Rebuilder.Halted() == nil {
 		// Before any such change, the whole service has either restarted or just been founded. An empty folder alone does not tell which.
 		if founded := s.beganEmpty && s.state.NodeCount() == 0; s.begun == 0 && !founded {
 			return p.Restarted(), nil

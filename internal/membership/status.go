@@ -72,7 +72,7 @@ func (s *service) describe(leading bool, members ...admin.ServiceMember) *admin.
 		planner = plan.NewPlanner(s.state, s.options.Planning(), s.now())
 	}
 	details := map[cluster.NodeName]plan.NodeInfo{}
-	for _, n := range planner.Nodes() {
+	for _, n := range planner.Status.Nodes() {
 		details[n.Name] = n
 	}
 	for i := range status.Nodes {
@@ -88,23 +88,23 @@ func (s *service) describe(leading bool, members ...admin.ServiceMember) *admin.
 	if !status.Current {
 		return status
 	}
-	if need := planner.NeedsRebuild(); need != nil {
+	if need := planner.Rebuilder.NeedsRebuild(); need != nil {
 		status.Rebuild = &admin.RebuildNeed{Reason: need.Reason, Reported: need.Reported, Absent: need.Absent, Closed: need.Closed}
 		status.Cluster, status.Nodes, status.Shards = s.clusterIDLocked(), []admin.Node{}, []admin.Shard{}
 		return status
 	}
 	status.Upgrade = describeUpgrade(planner, all.Levels, status)
-	status.LostRanges = planner.LostRanges()
+	status.LostRanges = planner.Status.LostRanges()
 	status.Ready, status.Whole = true, len(status.LostRanges) == 0
 	for i := range status.Shards {
 		shard := &status.Shards[i]
-		e := planner.Explain(shard.ID)
+		e := planner.Status.Explain(shard.ID)
 		shard.Available, shard.Whole, shard.Problem, shard.WaitsFor = e.Available, e.Whole, e.Problem, e.WaitsFor
 		shard.RecoversWithout, shard.Unsure, shard.KeptBy, shard.TooOld = e.RecoversWithout, e.Unsure, e.KeptBy, e.TooOld
 		shard.Lapsed = e.Lapsed
-		shard.Access, shard.Benched = planner.Access(shard.ID), planner.Benched(shard.ID)
-		shard.Archive, shard.Backlog = planner.Backlog(shard.ID)
-		shard.Unchecked = planner.Unchecked(shard.ID)
+		shard.Access, shard.Benched = planner.Status.Access(shard.ID), planner.Status.Benched(shard.ID)
+		shard.Archive, shard.Backlog = planner.Status.Backlog(shard.ID)
+		shard.Unchecked = planner.Status.Unchecked(shard.ID)
 		shard.Crowded, shard.OneRack, shard.NeedsRack = e.Crowded, e.OneRack, e.NeedsRack
 		status.Ready, status.Whole = status.Ready && e.Available, status.Whole && e.Whole
 	}

@@ -231,7 +231,7 @@ func (s *service) pingLocked(c *stream) *feed.Down {
 	}
 	if s.planner != nil {
 		down.Silence = s.planner.ReportAfter()
-		down.Irreplaceable = c.inSession() && s.planner.Irreplaceable(c.peer.Node)
+		down.Irreplaceable = c.inSession() && s.planner.Status.Irreplaceable(c.peer.Node)
 		down.Unheard = !c.inSession() || !s.planner.Hears(c.peer.Node)
 	}
 	return down

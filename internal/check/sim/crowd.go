@@ -102,7 +102,7 @@ func (w *world) crowdDisks() {
 	}
 	w.comeToRest()
 	for _, n := range w.running() {
-		w.order(func(p *plan.Planner) (*state.Change, error) { return p.Undrain(n.name) })
+		w.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Undrain(n.name) })
 	}
 	w.settle()
 }
@@ -140,7 +140,7 @@ func (w *world) drainForGood() {
 	w.logf("the operator drains %s", n.name)
 	w.order(func(p *plan.Planner) (*state.Change, error) {
 		// An operator whose drain is refused does without it.
-		change, _ := p.Drain(n.name)
+		change, _ := p.Commands.Drain(n.name)
 		return change, nil
 	})
 }
@@ -154,7 +154,7 @@ func (w *world) loseForGood() {
 	}
 	n.destroyed = true
 	w.after(time.Second, func() {
-		w.order(func(p *plan.Planner) (*state.Change, error) { return p.DeclareDestroyed(n.name) })
+		w.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.DeclareDestroyed(n.name) })
 	})
 	successor := w.addNode()
 	successor.rack = n.rack
@@ -192,7 +192,7 @@ func (w *world) comeToRest() {
 	}
 	planner := w.service.leader.planner
 	for _, s := range w.shards {
-		e := planner.Explain(s.id)
+		e := planner.Status.Explain(s.id)
 		if !e.Whole && e.Problem == "" {
 			w.failf("%v", &shardError{w, s, errors.New("nothing says why the chain is not whole")})
 		}
@@ -200,7 +200,7 @@ func (w *world) comeToRest() {
 			w.failf("%v, although %s has room", &shardError{w, s, errNotWhole}, n.name)
 		}
 	}
-	for _, info := range planner.Nodes() {
+	for _, info := range planner.Status.Nodes() {
 		if !info.Draining || info.Replicas == 0 {
 			continue
 		}
@@ -222,7 +222,7 @@ func (w *world) couldTake(s *shard, planner *plan.Planner) *node {
 	for _, size := range w.sizes {
 		all += size
 	}
-	for _, info := range planner.Nodes() {
+	for _, info := range planner.Status.Nodes() {
 		n := w.byName[info.Name]
 		near := func(m cluster.Member) bool {
 			return w.byName[m.Node].rack == n.rack && (w.racks > 1 || m.Node == n.name)

@@ -309,7 +309,7 @@ func TestAMemberThatHasLostTheServiceAndStallsIsLeftOutWithoutASpareNode(t *test
 
 func TestStatusKnowsOfACutBetweenTwoMembersThatCannotBeReplaced(t *testing.T) {
 	playUnsettled(t, 3, 3, func(s script) {
-		available := func() bool { return s.service.leader.planner.Explain(s.config.Shard).Available }
+		available := func() bool { return s.service.leader.planner.Status.Explain(s.config.Shard).Available }
 		one, other := s.loseTheService()
 		s.runFor(time.Minute)
 		s.require(available(), "a working chain is called unavailable")

@@ -16,7 +16,9 @@ func TestADiscardWaitsForAFreshWordFromAFullCopy(t *testing.T) {
 		t.Run(fmt.Sprint("new leader ", newLeader), func(t *testing.T) {
 			play(t, 3, 3, func(s script) {
 				s.alarmTime = time.Hour
-				late, lost := s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+				late, lost := s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) {
+					return p.Commands.RecoverWithout([]string{n.rack})
+				})
 				s.start(late)
 				s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
 				// The order comes before the leader can have noticed that the full members are gone.
@@ -24,7 +26,7 @@ func TestADiscardWaitsForAFreshWordFromAFullCopy(t *testing.T) {
 					s.outage(n, true, 20*time.Second)
 				}
 				s.runFor(4 * s.hop)
-				s.order(func(p *plan.Planner) (*state.Change, error) { return p.Discard(late.name, nil) })
+				s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Discard(late.name, nil) })
 				s.runFor(2 * tick)
 				s.require(len(s.explain().KeptBy) == 0, "the order was not taken")
 				if newLeader {
@@ -36,7 +38,7 @@ func TestADiscardWaitsForAFreshWordFromAFullCopy(t *testing.T) {
 				s.require(stored != nil && stored.holds(lost), "the only copy that is up was erased")
 				s.runFor(5 * time.Second)
 				s.await("the lapse of the word", func() bool { return s.leading() && len(s.explain().KeptBy) > 0 })
-				s.order(func(p *plan.Planner) (*state.Change, error) { return p.Discard(late.name, nil) })
+				s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Discard(late.name, nil) })
 				s.await("a whole chain", func() bool { return s.unsettled() == nil })
 			})
 		})
@@ -52,13 +54,13 @@ func TestAMemberBeginsNoNewCopyWhileItIsToDiscardOne(t *testing.T) {
 		s.beyond = true
 		s.replaceDisk(late, disk{})
 		s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.RecoverWithout([]string{late.rack}) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.RecoverWithout([]string{late.rack}) })
 		s.await("the assembly", func() bool { return s.config.Recovery.Assembly != nil })
 		s.start(late)
 		s.await("a whole chain", func() bool { return s.unsettled() == nil })
 		s.remount(late, right)
 		s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Discard(late.name, nil) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Discard(late.name, nil) })
 		s.await("the order", func() bool { return len(s.config.Discard) > 0 })
 		// The member that raised the alarm can be one that has just been named as a joiner.
 		order := *s.config
@@ -76,13 +78,15 @@ func TestAMemberBeginsNoNewCopyWhileItIsToDiscardOne(t *testing.T) {
 func TestCommandsThatChangeNothingDoNotHoldUpADiscard(t *testing.T) {
 	play(t, 3, 3, func(s script) {
 		s.alarmTime = time.Hour
-		late, _ := s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+		late, _ := s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) {
+			return p.Commands.RecoverWithout([]string{n.rack})
+		})
 		s.start(late)
 		s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
 		for range 2 * patience / tick {
 			s.order(func(*plan.Planner) (*state.Change, error) { return nil, nil })
 		}
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Discard(late.name, nil) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Discard(late.name, nil) })
 		s.runFor(patience)
 		s.require(s.unsettled() == nil, "the copy is still kept")
 	})
@@ -91,7 +95,7 @@ func TestCommandsThatChangeNothingDoNotHoldUpADiscard(t *testing.T) {
 func TestANewLeaderHearsOfAnEraseThatTheLastOneOrdered(t *testing.T) {
 	play(t, 3, 3, func(s script) {
 		late := s.keepWrite()
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Discard(late.name, nil) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Discard(late.name, nil) })
 		s.await("the erase", func() bool { return s.replicaAt(late) == nil })
 		s.depose()
 		s.runFor(tick)

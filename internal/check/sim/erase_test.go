@@ -65,7 +65,7 @@ func TestANewCopyDoesNotRepeatTheLastReportOfAnErasedOne(t *testing.T) {
 		s.sendSwitch(s.shard, s.members()[0], store.Thaw)
 		s.runFor(2 * tick)
 		n := s.members()[2]
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Drain(n.name) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Drain(n.name) })
 		s.await("the erase", func() bool { return n.disk.copyOf(s.shard) == nil })
 		s.runFor(tick)
 		erasedIn := s.config.Epoch
@@ -73,7 +73,7 @@ func TestANewCopyDoesNotRepeatTheLastReportOfAnErasedOne(t *testing.T) {
 			s.require(e.report == nil || e.from != n || e.report.Epoch == 0 || e.report.Epoch > erasedIn, "the report is of the erased copy")
 			return false
 		}
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Undrain(n.name) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Undrain(n.name) })
 		s.outage(s.members()[1], false, time.Second)
 		s.await("a new copy", func() bool { return s.replicaAt(n) != nil })
 		s.runFor(2 * tick)

@@ -81,7 +81,7 @@ func (e *evidence) outdone(peer cluster.Peer) bool {
 // planChecked returns the leader's next change, once it has held that against the answers to each seal.
 func (w *world) planChecked(l *leader) *state.Change {
 	change := l.planner.Plan(w.now + l.skew)
-	if l.planner.Halted() != nil {
+	if l.planner.Rebuilder.Halted() != nil {
 		return change
 	}
 	for _, s := range w.shards {
@@ -130,7 +130,7 @@ func (w *world) checkAssembly(l *leader, s *shard, r *state.ShardRecord) {
 	if !s.hasCommitted(last) || last.Seq == s.committed() {
 		return
 	}
-	next, nodes := s.position(last.Seq+1), l.planner.Nodes()
+	next, nodes := s.position(last.Seq+1), l.planner.Status.Nodes()
 	for _, answer := range s.answers {
 		up := slices.ContainsFunc(nodes, func(n plan.NodeInfo) bool { return n.Name == answer.peer.Node && n.Why == "" })
 		logs := slices.ContainsFunc(answer.Log, func(span cluster.Span) bool { return span.First <= next.Seq && next.Seq <= span.Last })

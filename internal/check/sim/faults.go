@@ -270,7 +270,7 @@ func (w *world) destroy(n *node, length time.Duration) {
 	// A late heartbeat of the dead run undoes the declaration, so it is made twice.
 	for _, delay := range [...]time.Duration{length, max(n.mute.remaining(w.now), w.faultTime) + 2*w.faultLength} {
 		w.after(delay, func() {
-			w.order(func(p *plan.Planner) (*state.Change, error) { return p.DeclareDestroyed(n.name) })
+			w.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.DeclareDestroyed(n.name) })
 		})
 	}
 	w.after(w.upTo(2*length), func() { w.start(w.addNode()) })
@@ -324,10 +324,10 @@ func (w *world) drain(n *node, length time.Duration) {
 		if over {
 			return nil, nil
 		}
-		return p.Drain(n.name)
+		return p.Commands.Drain(n.name)
 	})
 	w.after(2*length, func() {
 		over = true
-		w.order(func(p *plan.Planner) (*state.Change, error) { return p.Undrain(n.name) })
+		w.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Undrain(n.name) })
 	})
 }

@@ -165,15 +165,15 @@ func (w *world) forceRecoveries() {
 		if running || w.service.state.Shard(s.id) == nil || s.config.Recovery == nil || s.config.Recovery.Assembly != nil {
 			return nil, nil
 		}
-		absent, waited := p.Explain(s.id).RecoversWithout, w.now-s.epochAt
+		absent, waited := p.Status.Explain(s.id).RecoversWithout, w.now-s.epochAt
 		accepted := w.service.state.Shard(s.id).AcceptLoss
 		// The word is about a node, and so counts for all its shards.
 		absent = slices.DeleteFunc(absent, func(name cluster.NodeName) bool { return w.servesUnsealed(w.byName[name]) })
-		switch rivals := p.Rivals(s.id); {
+		switch rivals := p.Status.Rivals(s.id); {
 		case len(absent) > 0 && w.chance(0.4):
-			return unlessRefused(p.RecoverWithout([]string{string(pick(w.random, absent...))})), nil
+			return unlessRefused(p.Commands.RecoverWithout([]string{string(pick(w.random, absent...))})), nil
 		case len(absent) > 0 && w.chance(0.6):
-			return unlessRefused(p.DeclareDestroyed(pick(w.random, absent...))), nil
+			return unlessRefused(p.Commands.DeclareDestroyed(pick(w.random, absent...))), nil
 		case len(rivals) > 0 && waited >= 2*w.planner.Patience:
 			// As the status advises, the nodes of one history are stopped before the loss is accepted.
 			w.after(0, func() {
@@ -186,7 +186,7 @@ func (w *world) forceRecoveries() {
 			s.epochAt = w.now
 			w.start(w.addNode())
 		case accepted || waited >= 2*w.planner.Patience:
-			return unlessRefused(p.AcceptLoss(s.id)), nil
+			return unlessRefused(p.Commands.AcceptLoss(s.id)), nil
 		}
 		return nil, nil
 	})

@@ -18,7 +18,7 @@ func (s script) goOnAlone(survivor *node) {
 	s.rebuildFrom(1)
 	s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
 	s.order(func(p *plan.Planner) (*state.Change, error) {
-		return p.RecoverWithout([]string{string(s.explain().RecoversWithout[0])})
+		return p.Commands.RecoverWithout([]string{string(s.explain().RecoversWithout[0])})
 	})
 }
 
@@ -45,7 +45,7 @@ func TestTheOperatorChoosesBetweenTwoRebuildsThatHeardNoNodeInCommon(t *testing.
 			s.require(strings.Contains(s.explain().Problem, "two histories"), "the service does not say why it waits")
 			s.stop(loser, false)
 			s.runFor(5 * time.Second)
-			s.order(func(p *plan.Planner) (*state.Change, error) { return p.AcceptLoss(s.id) })
+			s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.AcceptLoss(s.id) })
 			s.write()
 			s.start(loser)
 			s.runFor(10 * time.Second)
@@ -66,7 +66,7 @@ func TestAFolderThatAForcedRecoveryNeverSawIsChecked(t *testing.T) {
 				s.beyond = true
 				s.replaceDisk(late, disk{})
 				s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
-				s.order(func(p *plan.Planner) (*state.Change, error) { return p.RecoverWithout([]string{late.rack}) })
+				s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.RecoverWithout([]string{late.rack}) })
 				s.write()
 				s.start(late)
 				s.runFor(time.Minute)
@@ -89,7 +89,9 @@ func TestASnapshotFromBeforeADiscardIsCheckedAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			play(t, 3+spare, 3, func(s script) {
 				s.alarmTime = time.Minute
-				late, lost := s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+				late, lost := s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) {
+					return p.Commands.RecoverWithout([]string{n.rack})
+				})
 				s.start(late)
 				s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
 				snapshot := late.disk.clone()
@@ -111,7 +113,9 @@ func TestASnapshotFromBeforeADiscardIsCheckedAgain(t *testing.T) {
 func TestASnapshotThatHasOnlyHeardOfALaterChainIsChecked(t *testing.T) {
 	play(t, 3, 3, func(s script) {
 		s.alarmTime = time.Minute
-		late, lost := s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+		late, lost := s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) {
+			return p.Commands.RecoverWithout([]string{n.rack})
+		})
 		s.start(late)
 		s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
 		snapshot := late.disk.clone()
@@ -131,7 +135,9 @@ func TestASnapshotThatHasOnlyHeardOfALaterChainIsChecked(t *testing.T) {
 
 func TestAFolderFromAfterAForcedRecoveryRaisesNoAlarm(t *testing.T) {
 	play(t, 3, 3, func(s script) {
-		late, _ := s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+		late, _ := s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) {
+			return p.Commands.RecoverWithout([]string{n.rack})
+		})
 		s.start(late)
 		s.await("a whole chain", func() bool { return s.unsettled() == nil })
 		s.write()
@@ -186,7 +192,7 @@ func TestARebuiltServiceDoesNotGoOnWithoutANodeThatMayBeRunning(t *testing.T) {
 		// The service has yet to hear from it, and the folder of the other is all that it knows.
 		running.mute = running.mute.extended(s.now, time.Minute)
 		s.await("the other's report", func() bool { return len(s.answers) > 0 })
-		_, err := s.service.leader.planner.RecoverWithout([]string{string(running.name)})
+		_, err := s.service.leader.planner.Commands.RecoverWithout([]string{string(running.name)})
 		s.require(err != nil && len(s.explain().RecoversWithout) == 0, "the service offers to go on without it")
 	})
 }
@@ -196,7 +202,7 @@ func TestACopyIsDroppedWhenItsNodeOutlivesTheWordThatItIsDestroyed(t *testing.T)
 	play(t, 4, 3, func(s script) {
 		spare := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return !slices.Contains(s.members(), n) })]
 		spare.mute = spare.mute.extended(s.now, 8*time.Second)
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.DeclareDestroyed(spare.name) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.DeclareDestroyed(spare.name) })
 		s.await("the word", func() bool { return spare.declaredDestroyed })
 		s.service.leader.planner.Report(s.now+s.service.leader.skew, spare.latest.peer, cluster.Report{Shard: s.id})
 		s.await("the order to drop the copy", func() bool { return slices.Contains(s.config.Drop, spare.latest.peer) })
@@ -212,7 +218,7 @@ func TestAMemberThatComesBackOnAnUnseenFolderCanDiscardIt(t *testing.T) {
 		s.beyond = true
 		s.replaceDisk(late, disk{})
 		s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.RecoverWithout([]string{late.rack}) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.RecoverWithout([]string{late.rack}) })
 		s.await("the assembly", func() bool { return s.config.Recovery.Assembly != nil })
 		s.start(late)
 		s.await("a whole chain", func() bool { return s.unsettled() == nil })
@@ -221,7 +227,7 @@ func TestAMemberThatComesBackOnAnUnseenFolderCanDiscardIt(t *testing.T) {
 			s.remount(late, right)
 			s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
 			right = late.disk.clone()
-			s.order(func(p *plan.Planner) (*state.Change, error) { return p.Discard(late.name, nil) })
+			s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Discard(late.name, nil) })
 			s.await("a whole chain", func() bool { return s.unsettled() == nil })
 		}
 	})
@@ -254,7 +260,7 @@ func TestARebuildKeepsWhatTheMemosProve(t *testing.T) {
 		s.write()
 		stale, drained := s.members()[0], s.members()[1]
 		s.leaveBehind(stale)
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Drain(drained.name) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Drain(drained.name) })
 		for deadline := s.now + 5*time.Minute; drained.disk.copyOf(s.shard) != nil; s.runFor(time.Second) {
 			s.require(s.now < deadline, "the node is not drained")
 		}
@@ -289,7 +295,7 @@ func TestAHeadMayAnswerACallFromBeforeALossLate(t *testing.T) {
 		head.mute = head.mute.extended(s.now, time.Hour)
 		s.outage(tail, true, tick)
 		s.replaceDisk(tail, disk{})
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.AcceptLoss(s.id) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.AcceptLoss(s.id) })
 		s.await("the loss", func() bool { return s.seqOf[id-1] == 0 })
 		late := s.replicaAt(head)
 		acks.deliveries = acks.deliveries[:1]

@@ -83,7 +83,7 @@ func (w *world) recoverWithout(n *node) {
 		if !w.covers(n, shards) {
 			return nil, nil
 		}
-		change := unlessRefused(p.RecoverWithout([]string{string(n.name)}))
+		change := unlessRefused(p.Commands.RecoverWithout([]string{string(n.name)}))
 		if change != nil {
 			w.countLoss(n, shards)
 		}
@@ -182,13 +182,13 @@ func (s *shard) hasCommitted(at cluster.Position) bool {
 func (w *world) answerAlarm(s *shard, n *node) {
 	w.after(w.upTo(2*w.faultLength)+w.alarmTime, func() {
 		w.order(func(p *plan.Planner) (*state.Change, error) {
-			if !slices.Contains(p.Explain(s.id).KeptBy, n.name) {
+			if !slices.Contains(p.Status.Explain(s.id).KeptBy, n.name) {
 				return nil, nil
 			}
 			if w.faulty && !s.beyond && !s.tolerates(n, &w.settings) {
 				return nil, errors.New("the chain cannot spare the copy yet")
 			}
-			change, err := p.Discard(n.name, &s.id)
+			change, err := p.Commands.Discard(n.name, &s.id)
 			if err == nil {
 				w.counts[KeptCopies]++
 				n.noteDismissed(s)

@@ -51,7 +51,7 @@ func (s script) requireKept(n *node, write cluster.Position) {
 	s.require(e.Position == write && slices.Contains(s.explain().KeptBy, n.name), "the write is not kept under an alarm")
 }
 
-func (s script) explain() plan.Explanation { return s.service.leader.planner.Explain(s.id) }
+func (s script) explain() plan.Explanation { return s.service.leader.planner.Status.Explain(s.id) }
 
 func TestNoWaitStandsInForALateNode(t *testing.T) {
 	for index := range 3 {
@@ -70,9 +70,11 @@ func TestNoWaitStandsInForALateNode(t *testing.T) {
 
 func TestLateNodeKeepsAnAcknowledgedWriteThatWasLeftOut(t *testing.T) {
 	for name, order := range map[string]func(*plan.Planner, *node) (*state.Change, error){
-		"recover":     func(p *plan.Planner, n *node) (*state.Change, error) { return p.RecoverWithout([]string{n.rack}) },
-		"destroyed":   func(p *plan.Planner, n *node) (*state.Change, error) { return p.DeclareDestroyed(n.name) },
-		"accept-loss": func(p *plan.Planner, _ *node) (*state.Change, error) { return p.AcceptLoss(0) },
+		"recover": func(p *plan.Planner, n *node) (*state.Change, error) {
+			return p.Commands.RecoverWithout([]string{n.rack})
+		},
+		"destroyed":   func(p *plan.Planner, n *node) (*state.Change, error) { return p.Commands.DeclareDestroyed(n.name) },
+		"accept-loss": func(p *plan.Planner, _ *node) (*state.Change, error) { return p.Commands.AcceptLoss(0) },
 	} {
 		// With a spare node the chain becomes whole, when other copies are dropped.
 		for _, nodes := range []int{3, 4} {
@@ -102,7 +104,9 @@ func TestLateNodeKeepsAnAcknowledgedWriteThatWasLeftOut(t *testing.T) {
 func TestAKeptCopyIsNotDiscardedWhileItMayBeTheLast(t *testing.T) {
 	play(t, 3, 3, func(s script) {
 		s.alarmTime = time.Minute
-		late, _ := s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+		late, _ := s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) {
+			return p.Commands.RecoverWithout([]string{n.rack})
+		})
 		s.start(late)
 		s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
 		members := s.members()
@@ -110,7 +114,7 @@ func TestAKeptCopyIsNotDiscardedWhileItMayBeTheLast(t *testing.T) {
 			s.outage(n, true, 20*time.Second)
 		}
 		s.runFor(15 * time.Second)
-		_, err := s.service.leader.planner.Discard(late.name, nil)
+		_, err := s.service.leader.planner.Commands.Discard(late.name, nil)
 		s.require(err != nil, "the only copy that is up may be discarded")
 		s.runFor(2 * time.Minute)
 	})
@@ -121,7 +125,9 @@ func TestLateNodeThatComesDuringTheRecoveryLosesNothing(t *testing.T) {
 		late := s.outvote(2)
 		s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
 		claims := s.hold(func(e envelope) bool { return e.report != nil && e.report.Assembled })
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.RecoverWithout([]string{string(late.name)}) })
+		s.order(func(p *plan.Planner) (*state.Change, error) {
+			return p.Commands.RecoverWithout([]string{string(late.name)})
+		})
 		s.await("the assembly", func() bool { return len(claims.deliveries) > 0 })
 		s.tap = nil
 		s.start(late)
@@ -133,7 +139,9 @@ func TestLateNodeThatComesDuringTheRecoveryLosesNothing(t *testing.T) {
 // keepWrite leaves a late node running, with a write under an alarm that the operator has yet to answer.
 func (s script) keepWrite() (late *node) {
 	s.alarmTime = time.Minute
-	late, _ = s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+	late, _ = s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) {
+		return p.Commands.RecoverWithout([]string{n.rack})
+	})
 	s.start(late)
 	s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
 	return late
@@ -143,7 +151,7 @@ func TestADiscardOutlastsARegistrationThatIsAheadOfItsReports(t *testing.T) {
 	play(t, 3, 3, func(s script) {
 		late := s.keepWrite()
 		news := s.hold(func(e envelope) bool { return e.delta != nil && e.to == late })
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Discard(late.name, nil) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Discard(late.name, nil) })
 		s.await("the order", func() bool { return len(s.config.Discard) > 0 })
 		leader := s.service.leader
 		s.require(leader.planner.Register(s.now+leader.skew, late.latest.registration()) == nil, "the node cannot register again")
@@ -163,7 +171,7 @@ func TestALeftOutWriteGoesWithItsDisk(t *testing.T) {
 		s.history, s.missing, s.losses = s.history[:s.committed()-1], 0, nil
 		// No process starts between the two losses of the disk.
 		s.require(s.swapDisk(late, late.disk.clone(), forever), "the script goes beyond the contract")
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.RecoverWithout([]string{late.rack}) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.RecoverWithout([]string{late.rack}) })
 		s.runFor(30 * time.Second)
 		s.require(len(s.leftOut) == 1, "no write is left out")
 		s.wipe(late)

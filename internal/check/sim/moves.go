@@ -36,7 +36,7 @@ func (w *world) startMoves() {
 }
 
 func (w *world) addShards() {
-	w.order(func(p *plan.Planner) (*state.Change, error) { return p.AddShards(w.cluster.Shards + w.added) })
+	w.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.AddShards(w.cluster.Shards + w.added) })
 }
 
 // growTo follows the service when it first publishes a shard.

@@ -32,7 +32,7 @@ func TestATailThatCommitsAfterAForcedRecoveryKeepsTheWrite(t *testing.T) {
 				s.outage(head, true, tick)
 				s.replaceDisk(head, image)
 				s.runFor(5 * time.Second)
-				s.order(func(p *plan.Planner) (*state.Change, error) { return p.AcceptLoss(s.id) })
+				s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.AcceptLoss(s.id) })
 				s.evicted(tail)
 				for range laterWrites {
 					s.write()

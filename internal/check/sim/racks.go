@@ -66,7 +66,7 @@ func (w *world) retireRacks() {
 	for _, n := range w.nodes {
 		// A rebuilt service does not know the racks of absent nodes.
 		if n.destroyed && (n.rack != living[0].rack || w.rebuildKnewRacks) {
-			w.order(func(p *plan.Planner) (*state.Change, error) { return p.Remove(n.name) })
+			w.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Remove(n.name) })
 		}
 	}
 }

@@ -128,7 +128,7 @@ func (w *world) loseState(rollBack bool) {
 // that knows better has been heard, no service can tell, so the contract has it wait for one.
 func (w *world) planAfterLoss(l *leader) *state.Change {
 	change := l.planner.Plan(w.now + l.skew)
-	if l.planner.NeedsRebuild() == nil {
+	if l.planner.Rebuilder.NeedsRebuild() == nil {
 		return nil
 	}
 	if change != nil && len(change.Shards) > 0 {
@@ -164,7 +164,7 @@ func (w *world) operate() {
 		w.after(w.upTo(6*tick), loop)
 		switch l := w.service.leader; {
 		case l == nil:
-		case l.planner.NeedsRebuild() != nil:
+		case l.planner.Rebuilder.NeedsRebuild() != nil:
 			l.rebuildDue = true
 		case w.rolledBack && w.now > w.lostAt+w.faultLength:
 			// No node has anything that the older state lacks. The operator starts afresh all the same.
@@ -178,7 +178,7 @@ func (w *world) operate() {
 // rebuild gives the operator's order, with the truth about the nodes that have not reported.
 func (w *world) rebuild(l *leader, patient bool) *state.Change {
 	l.rebuildDue = false
-	need := l.planner.NeedsRebuild()
+	need := l.planner.Rebuilder.NeedsRebuild()
 	if need == nil {
 		return nil
 	}
@@ -195,7 +195,7 @@ func (w *world) rebuild(l *leader, patient bool) *state.Change {
 			a.Stopped = append(a.Stopped, n.name)
 		}
 	}
-	change, err := l.planner.Rebuild(a, w.random.Uint32())
+	change, err := l.planner.Rebuilder.Rebuild(a, w.random.Uint32())
 	if err == nil {
 		w.rebuildKnewRacks = slices.ContainsFunc(need.Reported, func(name cluster.NodeName) bool { return w.byName[name].toldRacks >= 3 })
 		for _, name := range need.Reported {
@@ -248,7 +248,7 @@ func (w *world) observeChange(change *state.Change) {
 	// A machine may have been destroyed just after it reported.
 	for _, n := range w.nodes {
 		if n.destroyed {
-			w.order(func(p *plan.Planner) (*state.Change, error) { return p.DeclareDestroyed(n.name) })
+			w.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.DeclareDestroyed(n.name) })
 		}
 	}
 	if l := w.service.leader; l != nil {

@@ -39,7 +39,7 @@ func (s script) loseEverything(rollBack bool, survivors ...*node) {
 func (s script) rebuildFrom(reports int) {
 	l := s.service.leader
 	s.await("the nodes' reports", func() bool {
-		need := l.planner.NeedsRebuild()
+		need := l.planner.Rebuilder.NeedsRebuild()
 		return need != nil && len(need.Reported) == reports && l.proposal == nil
 	})
 	change := s.rebuild(l, false)
@@ -51,7 +51,7 @@ func (s script) requireWaitFor(nodes ...*node) {
 	s.runFor(time.Minute)
 	s.require(s.config.Recovery != nil && s.config.Recovery.Assembly == nil, "the service vouches for the shard")
 	for _, n := range nodes {
-		s.require(slices.Contains(s.service.leader.planner.Explain(s.id).WaitsFor, n.name), "the service does not name "+string(n.name))
+		s.require(slices.Contains(s.service.leader.planner.Status.Explain(s.id).WaitsFor, n.name), "the service does not name "+string(n.name))
 	}
 }
 
@@ -102,9 +102,9 @@ func TestRebuildSeesThroughAnErasedCopy(t *testing.T) {
 		s.leaveBehind(old[1:]...)
 		// The shard gives up on the other two sooner than it would by itself.
 		for _, n := range old[1:] {
-			s.order(func(p *plan.Planner) (*state.Change, error) { return p.DeclareDestroyed(n.name) })
+			s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.DeclareDestroyed(n.name) })
 		}
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Drain(old[0].name) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Drain(old[0].name) })
 		s.await("an erased copy", func() bool { return old[0].disk.copyOf(s.shard) == nil })
 		s.write()
 		s.runFor(tick)
@@ -165,7 +165,9 @@ func TestRebuildKeepsAWriteThatAnEarlierRecoveryLeftOut(t *testing.T) {
 					if fate == "older than the epoch table" {
 						s.replicaSizes.Chain.Epochs = 1
 					}
-					late, lost := s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) { return p.RecoverWithout([]string{n.rack}) })
+					late, lost := s.leaveOutWrite(func(p *plan.Planner, n *node) (*state.Change, error) {
+						return p.Commands.RecoverWithout([]string{n.rack})
+					})
 					if fate != "never checked" {
 						s.start(late)
 						s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
@@ -180,7 +182,9 @@ func TestRebuildKeepsAWriteThatAnEarlierRecoveryLeftOut(t *testing.T) {
 					s.rebuildFrom(len(survivors))
 					if fate == "alarmed and stopped" {
 						s.requireWaitFor(late)
-						s.order(func(p *plan.Planner) (*state.Change, error) { return p.RecoverWithout([]string{string(late.name)}) })
+						s.order(func(p *plan.Planner) (*state.Change, error) {
+							return p.Commands.RecoverWithout([]string{string(late.name)})
+						})
 					}
 					s.write()
 					s.start(late)
@@ -203,7 +207,7 @@ func TestOldServiceHaltsForGoodAndItsOrdersAreRefusedAfterARebuild(t *testing.T)
 		s.await("a halt", func() bool { return s.counts[Halts] == 1 })
 		s.depose()
 		s.elect()
-		s.require(s.service.leader.planner.Halted() != nil, "a new leader has forgotten the halt")
+		s.require(s.service.leader.planner.Rebuilder.Halted() != nil, "a new leader has forgotten the halt")
 		for _, n := range s.nodes {
 			s.start(n)
 		}
@@ -252,9 +256,9 @@ func TestAForcedRecoveryPassesOverAnAssemblerThatNobodyReaches(t *testing.T) {
 				s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
 				s.order(func(p *plan.Planner) (*state.Change, error) {
 					if word == "accept-loss" {
-						return p.AcceptLoss(s.id)
+						return p.Commands.AcceptLoss(s.id)
 					}
-					return p.RecoverWithout([]string{string(dark.name)})
+					return p.Commands.RecoverWithout([]string{string(dark.name)})
 				})
 				s.await("a chain on the other copies", func() bool { return s.leadsWithout(cutOff) })
 				s.write()

@@ -120,7 +120,7 @@ func TestLastMemberStandingLosesItsDisk(t *testing.T) {
 						s.start(members[i])
 						s.runFor(3 * time.Second)
 						if members[1].latest.dead {
-							why := s.service.leader.planner.Explain(s.id)
+							why := s.service.leader.planner.Status.Explain(s.id)
 							s.require(!why.Available && slices.Contains(why.WaitsFor, members[1].name), "it does not wait for the only good disk")
 						}
 					}
@@ -144,10 +144,10 @@ func TestLossBeyondTheContractNeedsAnOperator(t *testing.T) {
 		members[0].disk = old
 		s.start(members[0])
 		s.runFor(5 * time.Second)
-		s.require(!s.service.leader.planner.Explain(s.id).Available, "it goes on from an old disk by itself")
+		s.require(!s.service.leader.planner.Status.Explain(s.id).Available, "it goes on from an old disk by itself")
 
 		s.history, s.missing = s.history[:kept], 1
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.AcceptLoss(s.id) })
+		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.AcceptLoss(s.id) })
 		s.write()
 		s.require(s.counter(s.committed()) == 3, "it does not go on from what was left")
 	})
@@ -171,7 +171,7 @@ func TestALogWithAHoleAmongCommittedWritesNeedsAnOperator(t *testing.T) {
 			s.start(n)
 		}
 		s.runFor(5 * time.Second)
-		e := s.service.leader.planner.Explain(s.id)
+		e := s.service.leader.planner.Status.Explain(s.id)
 		s.require(!e.Available && strings.Contains(e.Problem, "accept-loss"), "it does not wait for an operator: "+e.Problem)
 	})
 }

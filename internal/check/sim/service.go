@@ -118,7 +118,7 @@ func (w *world) plan() {
 	case w.stateLost:
 		l.proposal = w.planAfterLoss(l)
 	default:
-		if l.proposal = w.planChecked(l); l.proposal == nil && l.planner.Halted() == nil {
+		if l.proposal = w.planChecked(l); l.proposal == nil && l.planner.Rebuilder.Halted() == nil {
 			l.proposal, obeyed = w.nextCommand(l), true
 		}
 	}

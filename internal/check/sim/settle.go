@@ -126,7 +126,7 @@ func (e *shardError) Unwrap() error { return e.cause }
 func (e *shardError) Error() string {
 	text := fmt.Sprintf("%v: %s", e.cause, describeConfig(e.shard.config))
 	if l := e.service.leader; l != nil {
-		text += fmt.Sprintf("; the service says %+v", l.planner.Explain(e.shard.id))
+		text += fmt.Sprintf("; the service says %+v", l.planner.Status.Explain(e.shard.id))
 	}
 	return text
 }

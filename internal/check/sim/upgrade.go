@@ -48,7 +48,9 @@ func (w *world) startUpgrade() {
 }
 
 func (w *world) orderUpgrade() {
-	w.order(func(p *plan.Planner) (*state.Change, error) { return unlessRefused(p.Upgrade(release.Highest)), nil })
+	w.order(func(p *plan.Planner) (*state.Change, error) {
+		return unlessRefused(p.Upgrader.Upgrade(release.Highest)), nil
+	})
 }
 
 // replaceProgram also restarts the node, unless the operator cannot reach it.

@@ -3,45 +3,59 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/membership/detect"
 )
 
+// balancer moves and reorders the homes of healthy shards, until the nodes' counts and burdens are even.
+type balancer struct {
+	*view
+	chooser  *chooser
+	weigher  *weigher
+	repairer *repairer
+	// decide runs all jobs on a shard at once, so that the next move sees the steps and copies of this one.
+	decide func(*shard)
+
+	// balanceAt is the earliest time for the next round.
+	balanceAt time.Duration
+}
+
 // balance changes homes towards an even and well spread placement, as far as
 // the throttle allows, and reports whether it changed any. Every step lowers the conflicts,
 // or else the heavy nodes' excess, or else evens a count, and raises none before it. So the steps come to an end.
-func (p *Planner) balance() bool {
-	welcome := p.welcomeNodes()
+func (j *balancer) balance() bool {
+	welcome := j.welcomeNodes()
 	// Nothing tells when a node is steady again.
-	nodes := slices.DeleteFunc(welcome, p.unsteady)
-	p.unbalanced = p.unbalanced || len(nodes) < len(welcome)
+	nodes := slices.DeleteFunc(welcome, j.unsteady)
+	j.unbalanced = j.unbalanced || len(nodes) < len(welcome)
 	for _, n := range nodes {
 		n.passedOver = false
 	}
-	if len(p.totals) == 0 {
-		p.weigh()
+	if len(j.weigher.totals) == 0 {
+		j.weigher.weigh()
 	} else {
-		p.setScale()
+		j.weigher.setScale()
 	}
-	moved := p.spread(nodes)
+	moved := j.spread(nodes)
 	// A new leader must not undo what its predecessor's weights have asked for.
-	if slices.ContainsFunc(p.ring, func(n *node) bool { return n.load.homes > 0 && n.session == 0 && n.is(detect.Unheard) }) {
-		p.unbalanced = true
+	if slices.ContainsFunc(j.ring, func(n *node) bool { return n.load.homes > 0 && n.session == 0 && n.is(detect.Unheard) }) {
+		j.unbalanced = true
 		return moved
 	}
-	moved = p.lighten(nodes) || moved
-	moved = p.level(nodes) || moved
+	moved = j.lighten(nodes) || moved
+	moved = j.level(nodes) || moved
 	// A node may gain room at any time, which would not have the homes balanced again.
-	p.unbalanced = p.unbalanced || slices.ContainsFunc(nodes, func(n *node) bool { return n.passedOver })
-	return p.balanceEnds() || moved
+	j.unbalanced = j.unbalanced || slices.ContainsFunc(nodes, func(n *node) bool { return n.passedOver })
+	return j.balanceEnds() || moved
 }
 
 // unsteady reports whether n keeps failing or is cut off. It would take back the shards that have just left it.
-func (p *Planner) unsteady(n *node) bool { return p.detector.Chronic(n.health) || n.cutOff() }
+func (j *balancer) unsteady(n *node) bool { return j.detector.Chronic(n.health) || n.cutOff() }
 
 // homeMayChange reports whether s is at home and healthy.
-func (p *Planner) homeMayChange(s *shard) bool {
+func (j *balancer) homeMayChange(s *shard) bool {
 	config := &s.record.Config
 	if config.Epoch == 0 {
 		return len(s.home) > 0
@@ -54,14 +68,14 @@ func (p *Planner) homeMayChange(s *shard) bool {
 
 // moveHome changes s's home, and starts the change in the chain so that the
 // throttle counts it.
-func (p *Planner) moveHome(s *shard, home []*node) {
-	p.setHome(s, home)
+func (j *balancer) moveHome(s *shard, home []*node) {
+	j.setHome(s, home)
 	if s.record.Config.Epoch > 0 {
-		p.decide(s)
+		j.decide(s)
 	}
 }
 
-func (p *Planner) move(s *shard, from, to *node) { p.moveHome(s, s.withInstead(from, to)) }
+func (j *balancer) move(s *shard, from, to *node) { j.moveHome(s, s.withInstead(from, to)) }
 
 // withInstead returns s's home with to in from's place.
 func (s *shard) withInstead(from, to *node) []*node {
@@ -76,28 +90,28 @@ func (s *shard) withEnds(head, tail *node) []*node {
 }
 
 // mayGive reports whether to may take from's place now, and would spread the home no worse.
-func (p *Planner) mayGive(s *shard, from, to *node) bool {
+func (j *balancer) mayGive(s *shard, from, to *node) bool {
 	others := without(s.home, from)
-	return p.hasRoom(s, to) && p.suits(s, to, others) && conflict(to, others) <= conflict(from, others)
+	return j.hasRoom(s, to) && j.chooser.suits(s, to, others) && conflict(to, others) <= conflict(from, others)
 }
 
 // spread moves shards off draining and full nodes, and out of shared racks and hosts.
-func (p *Planner) spread(nodes []*node) (moved bool) {
+func (j *balancer) spread(nodes []*node) (moved bool) {
 	racks, hosts := map[string]bool{}, map[string]bool{}
 	for _, n := range nodes {
 		racks[n.Rack], hosts[n.Host] = true, true
 	}
-	for _, s := range p.shards {
+	for _, s := range j.shards {
 		crowded := distinct(s.home, rackOf) < min(len(s.home), len(racks)) ||
 			distinct(s.home, func(n *node) string { return n.Host }) < min(len(s.home), len(hosts))
 		// A cut may be why, and nothing tells which other nodes are behind it.
 		crowded = crowded && !slices.ContainsFunc(s.home, (*node).cutOff)
 		for _, from := range s.home {
-			if !from.record.Draining && !from.outOfRoom() && !crowded || !p.homeMayChange(s) {
+			if !from.record.Draining && !from.outOfRoom() && !crowded || !j.homeMayChange(s) {
 				continue
 			}
-			if to := p.betterHome(s, from); to != nil && p.hasRoom(s, to) {
-				p.move(s, from, to)
+			if to := j.betterHome(s, from); to != nil && j.hasRoom(s, to) {
+				j.move(s, from, to)
 				moved = true
 				break
 			}
@@ -107,17 +121,17 @@ func (p *Planner) spread(nodes []*node) (moved bool) {
 }
 
 // betterHome returns where s should go in place of from, or nil.
-func (p *Planner) betterHome(s *shard, from *node) *node {
+func (j *balancer) betterHome(s *shard, from *node) *node {
 	others := without(s.home, from)
 	if from.record.Draining {
-		if to := p.pickHome(s, others); to != nil && p.fit(s, to) < cluster.Filling {
+		if to := j.chooser.pickHome(s, others); to != nil && j.fit(s, to) < cluster.Filling {
 			return to
 		}
 		// A node may gain room at any time, which would not have the homes balanced again.
-		p.unbalanced = true
+		j.unbalanced = true
 		return nil
 	}
-	to := p.roomyHome(s, others)
+	to := j.chooser.roomyHome(s, others)
 	if to == nil || !from.outOfRoom() && conflict(to, others) >= conflict(from, others) {
 		return nil
 	}
@@ -136,7 +150,7 @@ func distinct(nodes []*node, place func(*node) string) int {
 
 // level moves shards from the fullest nodes to the emptiest. Moves across the
 // mean come first: any other may have to be undone by a later one.
-func (p *Planner) level(nodes []*node) bool {
+func (j *balancer) level(nodes []*node) bool {
 	if len(nodes) == 0 {
 		return false
 	}
@@ -145,15 +159,15 @@ func (p *Planner) level(nodes []*node) bool {
 	for _, n := range nodes {
 		total += n.load.homes
 	}
-	if p.pour(nodes, total/len(nodes), (total+len(nodes)-1)/len(nodes)) {
+	if j.pour(nodes, total/len(nodes), (total+len(nodes)-1)/len(nodes)) {
 		return true
 	}
-	return !slices.ContainsFunc(nodes, func(n *node) bool { return n.load.copying > 0 }) && p.pour(nodes, 0, total)
+	return !slices.ContainsFunc(nodes, func(n *node) bool { return n.load.copying > 0 }) && j.pour(nodes, 0, total)
 }
 
 // pour moves shards from nodes with more than floor to much emptier nodes with
 // fewer than ceiling. The nodes are sorted, emptiest first.
-func (p *Planner) pour(nodes []*node, floor, ceiling int) (moved bool) {
+func (j *balancer) pour(nodes []*node, floor, ceiling int) (moved bool) {
 	homes := make([]int, len(nodes))
 	for i, n := range nodes {
 		homes[i] = n.load.homes
@@ -162,10 +176,10 @@ func (p *Planner) pour(nodes []*node, floor, ceiling int) (moved bool) {
 	// a node has nothing for keeps that from being found out anew for each pair.
 	barred := make([][]string, len(nodes))
 	for _, to := range nodes {
-		if to.lowOnRoom() || p.scale.highest(to) > easyShare {
+		if to.lowOnRoom() || j.weigher.scale.highest(to) > easyShare {
 			continue
 		}
-		for i := len(nodes) - 1; i >= 0 && to.load.homes < ceiling && to.load.copying < p.options.Rebuilds; i-- {
+		for i := len(nodes) - 1; i >= 0 && to.load.homes < ceiling && to.load.copying < j.options.Rebuilds; i-- {
 			from, keeps := nodes[i], max(floor, to.load.homes+1)
 			if homes[i] <= keeps {
 				break
@@ -173,8 +187,8 @@ func (p *Planner) pour(nodes []*node, floor, ceiling int) (moved bool) {
 			if from.load.homes <= keeps || slices.Contains(barred[i], to.Rack) {
 				continue
 			}
-			if s, tooHeavy := p.gift(from, to); s != nil {
-				p.move(s, from, to)
+			if s, tooHeavy := j.gift(from, to); s != nil {
+				j.move(s, from, to)
 				moved = true
 			} else if from.Rack != to.Rack && !to.passedOver && !tooHeavy {
 				barred[i] = append(barred[i], to.Rack)
@@ -185,22 +199,22 @@ func (p *Planner) pour(nodes []*node, floor, ceiling int) (moved bool) {
 }
 
 // gift picks the shard of from's that gives to the fewest new neighbours. tooHeavy says that some were passed over for their weight.
-func (p *Planner) gift(from, to *node) (best *shard, tooHeavy bool) {
-	p.markNeighbours([]*node{to})
+func (j *balancer) gift(from, to *node) (best *shard, tooHeavy bool) {
+	j.chooser.markNeighbours([]*node{to})
 	most := -1
-	for _, s := range p.movableFrom(from) {
-		if !p.mayGive(s, from, to) {
+	for _, s := range j.movableFrom(from) {
+		if !j.mayGive(s, from, to) {
 			continue
 		}
-		if p.scale.gain(s, s.withInstead(from, to)) < 0 {
+		if j.weigher.scale.gain(s, s.withInstead(from, to)) < 0 {
 			tooHeavy = true
 			continue
 		}
-		if p.fit(s, to) != cluster.Roomy {
+		if j.fit(s, to) != cluster.Roomy {
 			to.passedOver = true
 			continue
 		}
-		if known := len(slices.DeleteFunc(without(s.home, from), func(n *node) bool { return n.mark != p.mark })); known > most {
+		if known := len(slices.DeleteFunc(without(s.home, from), func(n *node) bool { return !j.chooser.marked(n) })); known > most {
 			best, most = s, known
 		}
 	}
@@ -209,19 +223,19 @@ func (p *Planner) gift(from, to *node) (best *shard, tooHeavy bool) {
 }
 
 // balanceEnds reorders homes to even out the heads and the tails.
-func (p *Planner) balanceEnds() bool {
+func (j *balancer) balanceEnds() bool {
 	reordered := 0
-	for _, s := range p.shards {
+	for _, s := range j.shards {
 		head, tail := s.bestEnds()
-		if head == nil || !p.homeMayChange(s) || slices.ContainsFunc(s.home, func(n *node) bool { return n.load.copying > 0 }) {
+		if head == nil || !j.homeMayChange(s) || slices.ContainsFunc(s.home, func(n *node) bool { return n.load.copying > 0 }) {
 			continue
 		}
 		home := s.withEnds(head, tail)
-		if p.scale.gain(s, home) < 0 {
+		if j.weigher.scale.gain(s, home) < 0 {
 			continue
 		}
-		p.moveHome(s, home)
-		if reordered++; len(p.steps) >= maxSteps && s.record.Config.Epoch > 0 {
+		j.moveHome(s, home)
+		if reordered++; j.repairer.atStepLimit() && s.record.Config.Epoch > 0 {
 			break
 		}
 	}

@@ -60,37 +60,37 @@ func (c *scale) gain(s *shard, home []*node) (gain float64) {
 }
 
 // lighten makes one change for each heavy node: another order of a chain if that helps, since it costs no copy, or else a move.
-func (p *Planner) lighten(nodes []*node) (changed bool) {
-	if slices.Contains(p.weighed[:], false) || p.manyAway() {
+func (j *balancer) lighten(nodes []*node) (changed bool) {
+	if slices.Contains(j.weigher.weighed[:], false) || j.manyAway() {
 		return false
 	}
 	var heavy, light []*node
-	for _, n := range p.sample() {
-		if p.stillHeavy(n) && len(heavy) < heavyAtOnce && n.usable() {
+	for _, n := range j.chooser.sample() {
+		if j.stillHeavy(n) && len(heavy) < heavyAtOnce && n.usable() {
 			heavy = append(heavy, n)
 		}
 	}
 	if len(heavy) == 0 {
 		return false
 	}
-	slices.SortStableFunc(heavy, func(a, b *node) int { return cmp.Compare(p.scale.highest(b), p.scale.highest(a)) })
+	slices.SortStableFunc(heavy, func(a, b *node) int { return cmp.Compare(j.weigher.scale.highest(b), j.weigher.scale.highest(a)) })
 	nodes = slices.DeleteFunc(slices.Clone(nodes), (*node).lowOnRoom)
 	for r := range resources {
 		slices.SortStableFunc(nodes, func(a, b *node) int {
-			return cmp.Compare(p.scale.share(a, a.load.burden)[r], p.scale.share(b, b.load.burden)[r])
+			return cmp.Compare(j.weigher.scale.share(a, a.load.burden)[r], j.weigher.scale.share(b, b.load.burden)[r])
 		})
 		light = append(light, nodes[:min(len(nodes), lightAtOnce)]...)
 	}
 	for _, n := range heavy {
-		if !p.stillHeavy(n) || len(p.steps) >= maxSteps {
+		if !j.stillHeavy(n) || j.repairer.atStepLimit() {
 			continue
 		}
-		s, home := p.lighterOrder(n)
-		if s == nil && n.load.feeding < p.options.Rebuilds {
-			s, home = p.lighterPlace(n, light)
+		s, home := j.lighterOrder(n)
+		if s == nil && n.load.feeding < j.options.Rebuilds {
+			s, home = j.lighterPlace(n, light)
 		}
 		if s != nil {
-			p.moveHome(s, home)
+			j.moveHome(s, home)
 			changed = true
 		}
 	}
@@ -98,27 +98,27 @@ func (p *Planner) lighten(nodes []*node) (changed bool) {
 }
 
 // stillHeavy brings n.heavy up to date, and returns it.
-func (p *Planner) stillHeavy(n *node) bool {
-	share := p.scale.highest(n)
+func (j *balancer) stillHeavy(n *node) bool {
+	share := j.weigher.scale.highest(n)
 	n.heavy = share > heavyShare || n.heavy && share > lightShare
 	return n.heavy
 }
 
 // manyAway reports whether the nodes have stand-ins' work besides their own, and the best places for a shard may be missing.
-func (p *Planner) manyAway() bool {
+func (j *balancer) manyAway() bool {
 	away := 0
-	for _, n := range p.ring {
+	for _, n := range j.ring {
 		if n.load.homes > 0 && (!n.usable() || n.health.Held) {
 			away++
 		}
 	}
-	return awayShare*away > len(p.ring)
+	return awayShare*away > len(j.ring)
 }
 
 // movableFrom returns the shards whose homes have n and may change.
-func (p *Planner) movableFrom(n *node) (shards []*shard) {
+func (j *balancer) movableFrom(n *node) (shards []*shard) {
 	for _, id := range n.shards {
-		if s := p.shards[id]; slices.Contains(s.home, n) && p.homeMayChange(s) {
+		if s := j.shards[id]; slices.Contains(s.home, n) && j.homeMayChange(s) {
 			shards = append(shards, s)
 		}
 	}
@@ -130,13 +130,13 @@ func (s *shard) relieves(n *node, home []*node) bool {
 	return s.weight.at(slices.Index(home, n), len(home))[inWork] < s.weight.at(slices.Index(s.home, n), len(s.home))[inWork]
 }
 
-func (p *Planner) lighterOrder(n *node) (best *shard, home []*node) {
+func (j *balancer) lighterOrder(n *node) (best *shard, home []*node) {
 	most := leastGain
-	for _, s := range p.movableFrom(n) {
+	for _, s := range j.movableFrom(n) {
 		for _, head := range s.home {
 			for _, tail := range without(s.home, head) {
 				order := s.withEnds(head, tail)
-				if gain := p.scale.gain(s, order); gain > most && s.relieves(n, order) {
+				if gain := j.weigher.scale.gain(s, order); gain > most && s.relieves(n, order) {
 					best, home, most = s, order, gain
 				}
 			}
@@ -146,26 +146,26 @@ func (p *Planner) lighterOrder(n *node) (best *shard, home []*node) {
 }
 
 // lighterPlace returns the move that gains most for its price.
-func (p *Planner) lighterPlace(from *node, light []*node) (best *shard, home []*node) {
+func (j *balancer) lighterPlace(from *node, light []*node) (best *shard, home []*node) {
 	most := 0.0
-	for _, s := range p.movableFrom(from) {
+	for _, s := range j.movableFrom(from) {
 		others, price := without(s.home, from), leastGain
-		if p.scale.counts(inBytes) {
-			price += copyPrice * float64(s.weight.bytes) / p.scale.mean[inBytes]
+		if j.weigher.scale.counts(inBytes) {
+			price += copyPrice * float64(s.weight.bytes) / j.weigher.scale.mean[inBytes]
 		}
-		for _, to := range slices.Concat(light, p.markNeighbours(others)) {
+		for _, to := range slices.Concat(light, j.chooser.markNeighbours(others)) {
 			if slices.Contains(s.home, to) || to.load.copying > 0 {
 				continue
 			}
 			moved := s.withInstead(from, to)
-			worth := p.scale.gain(s, moved) / price
+			worth := j.weigher.scale.gain(s, moved) / price
 			if worth <= 1 {
 				continue
 			}
-			if to.mark == p.mark {
+			if j.chooser.marked(to) {
 				worth *= 1 + linkBonus*float64(bits.OnesCount64(to.linked))
 			}
-			if worth > most && to.welcome() && !p.unsteady(to) && !to.lowOnRoom() && p.mayGive(s, from, to) && p.fit(s, to) == cluster.Roomy {
+			if worth > most && to.welcome() && !j.unsteady(to) && !to.lowOnRoom() && j.mayGive(s, from, to) && j.fit(s, to) == cluster.Roomy {
 				best, home, most = s, moved, worth
 			}
 		}

@@ -7,6 +7,26 @@ import (
 	"example.com/catena/internal/base/cluster"
 )
 
+// chooser ranks the nodes that could be a home, an assembler or a stand-in. It changes no record.
+// The costs that depend on a proposed chain are methods of proposal, and are in these files too.
+type chooser struct {
+	*view
+	weigher *weigher
+
+	// mark tells the current pick's marked nodes from those of earlier ones.
+	mark int
+}
+
+// nodeChoice is the chooser's part of a node.
+type nodeChoice struct {
+	mark int
+	// linked has a bit for each node of the current pick that shares a chain with this one.
+	linked uint64
+}
+
+// marked reports whether the last markNeighbours has marked n.
+func (j *chooser) marked(n *node) bool { return n.mark == j.mark }
+
 const (
 	// sampleSize is how many nodes a pick weighs beside the obvious ones. Up to
 	// that many it is exact, and beyond it the cost stays flat.
@@ -45,22 +65,22 @@ func conflict(n *node, others []*node) int {
 }
 
 // markNeighbours marks and returns the nodes that share a chain with these or are about to, and notes with which.
-func (p *Planner) markNeighbours(nodes []*node) []*node {
-	p.mark++
+func (j *chooser) markNeighbours(nodes []*node) []*node {
+	j.mark++
 	var marked []*node
 	mark := func(o *node, i int) {
-		if o.mark != p.mark {
-			o.mark, o.linked = p.mark, 0
+		if o.mark != j.mark {
+			o.mark, o.linked = j.mark, 0
 			marked = append(marked, o)
 		}
 		o.linked |= 1 << i
 	}
 	for i, n := range nodes {
 		for _, id := range n.shards[:min(len(n.shards), sampleSize)] {
-			for _, o := range p.shards[id].members {
+			for _, o := range j.shards[id].members {
 				mark(o, i)
 			}
-			for _, o := range p.shards[id].courting {
+			for _, o := range j.shards[id].courting {
 				mark(o, i)
 			}
 		}
@@ -81,11 +101,11 @@ func (best *choice) weigh(n *node, c cost, accepted bool) {
 }
 
 // sample counts all nodes off, in an order of which any first part is a fair sample.
-func (p *Planner) sample() func(func(int, *node) bool) {
-	start := p.random.IntN(max(1, len(p.ring)))
+func (j *chooser) sample() func(func(int, *node) bool) {
+	start := j.random.IntN(max(1, len(j.ring)))
 	return func(yield func(int, *node) bool) {
-		for i := range p.ring {
-			if !yield(i, p.ring[(start+i)%len(p.ring)]) {
+		for i := range j.ring {
+			if !yield(i, j.ring[(start+i)%len(j.ring)]) {
 				return
 			}
 		}
@@ -94,18 +114,18 @@ func (p *Planner) sample() func(func(int, *node) bool) {
 
 // pick returns the cheapest node that rate accepts, or nil if there is none. It
 // weighs known, the neighbours of beside, which rate sees marked, and a sample.
-func (p *Planner) pick(beside, known []*node, rate func(*node) (cost, bool)) *node {
+func (j *chooser) pick(beside, known []*node, rate func(*node) (cost, bool)) *node {
 	var best choice
 	weigh := func(n *node) bool {
 		c, ok := rate(n)
 		best.weigh(n, c, ok)
 		return ok
 	}
-	for _, n := range slices.Concat(known, p.markNeighbours(beside)) {
+	for _, n := range slices.Concat(known, j.markNeighbours(beside)) {
 		weigh(n)
 	}
 	weighed := 0
-	for _, n := range p.sample() {
+	for _, n := range j.sample() {
 		if weigh(n) {
 			weighed++
 		}
@@ -117,8 +137,8 @@ func (p *Planner) pick(beside, known []*node, rate func(*node) (cost, bool)) *no
 }
 
 // suits reports whether n may become a home of s beside others.
-func (p *Planner) suits(s *shard, n *node, others []*node) bool {
-	if !n.welcome() || slices.Contains(others, n) || s.record.Alarmed(n.Node) || p.narrowWith(n, others) {
+func (j *chooser) suits(s *shard, n *node, others []*node) bool {
+	if !n.welcome() || slices.Contains(others, n) || s.record.Alarmed(n.Node) || j.narrowWith(n, others) {
 		return false
 	}
 	// A member works with the chain, so any of the others from which a cut parts it are the ones to go.
@@ -129,25 +149,25 @@ func (p *Planner) suits(s *shard, n *node, others []*node) bool {
 }
 
 // pickHome returns the best further home of s beside others.
-func (p *Planner) pickHome(s *shard, others []*node) *node {
-	return p.pick(others, nil, func(n *node) (cost, bool) {
-		return p.homeCost(s, n, others), p.suits(s, n, others)
+func (j *chooser) pickHome(s *shard, others []*node) *node {
+	return j.pick(others, nil, func(n *node) (cost, bool) {
+		return j.homeCost(s, n, others), j.suits(s, n, others)
 	})
 }
 
 // homeCost ranks a node that would be full after all others, and one without room last. It is still taken if there is no other, since it may get room.
-func (p *Planner) homeCost(s *shard, n *node, others []*node) cost {
-	c := cost{conflict: conflict(n, others), fit: p.fit(s, n), load: 2 * (n.load.homes + p.scale.surplus(n))}
+func (j *chooser) homeCost(s *shard, n *node, others []*node) cost {
+	c := cost{conflict: conflict(n, others), fit: j.fit(s, n), load: 2 * (n.load.homes + j.weigher.scale.surplus(n))}
 	c.doubt = int(max(c.fit-cluster.Tight, 0))
-	if n.mark != p.mark {
+	if n.mark != j.mark {
 		c.load++
 	}
 	return c
 }
 
 // roomyHome returns a further home of s beside others that has room to spare, or nil.
-func (p *Planner) roomyHome(s *shard, others []*node) *node {
-	return p.pick(others, nil, func(n *node) (cost, bool) {
-		return p.homeCost(s, n, others), p.suits(s, n, others) && p.fit(s, n) == cluster.Roomy
+func (j *chooser) roomyHome(s *shard, others []*node) *node {
+	return j.pick(others, nil, func(n *node) (cost, bool) {
+		return j.homeCost(s, n, others), j.suits(s, n, others) && j.fit(s, n) == cluster.Roomy
 	})
 }

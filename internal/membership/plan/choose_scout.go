@@ -16,24 +16,24 @@ const (
 
 // reach returns the worst of n's links to others. It takes them for sound unless the detector is wary.
 func (d *proposal) reach(n *node, others []*node) detect.Reach {
-	wary := func(o *node) bool { return d.p.detector.Wary(o.health) }
+	wary := func(o *node) bool { return d.job.detector.Wary(o.health) }
 	// An earlier leader may have known of a cut that keeps a home node away.
 	absence, away := d.s.record.AbsenceOf(n.Node)
-	if (!away || absence.Since > d.p.ledFrom) && !wary(n) && !slices.ContainsFunc(others, wary) && !n.unreachable(others) {
+	if (!away || absence.Since > d.job.ledFrom) && !wary(n) && !slices.ContainsFunc(others, wary) && !n.unreachable(others) {
 		return detect.Reached
 	}
 	worst := detect.Reached
 	for _, o := range others {
-		worst = max(worst, d.p.detector.Check(n.health, o.health))
+		worst = max(worst, d.job.detector.Check(n.health, o.health))
 	}
 	// A verdict may concern two nodes that the record does not name. Asking again also keeps the checks going.
 	switch worst {
 	case detect.Checking:
 		d.checking = true
-		d.p.retry(d.s, d.p.options.Heartbeat)
+		d.job.retry(d.s, d.job.options.Heartbeat)
 	case detect.Unreached:
 		d.thwarted = true
-		d.p.retry(d.s, d.p.options.Patience/4)
+		d.job.retry(d.s, d.job.options.Patience/4)
 	case detect.Reached:
 	}
 	return worst
@@ -42,7 +42,7 @@ func (d *proposal) reach(n *node, others []*node) detect.Reach {
 // spare picks a stand-in that is known to reach the members, and has some more checked if there is none.
 func (d *proposal) spare() *node {
 	s, others := d.s, d.lineUp()
-	if d.p.racks.lackSecond && d.p.narrow(others) && slices.ContainsFunc(others, (*node).usable) {
+	if d.job.racks.lackSecond && d.job.narrow(others) && slices.ContainsFunc(others, (*node).usable) {
 		return nil
 	}
 	var best choice
@@ -90,22 +90,22 @@ func (s *shard) addScout(n *node) {
 // orLighter takes a scout that has passed. If that stands in for many already, it tries a node of its rack or a member's, which
 // will probably pass too. Otherwise the first to pass would get every chain that waits. It returns nil for a moment, while that is checked.
 func (d *proposal) orLighter(scout *node, others []*node) *node {
-	p, s := d.p, d.s
-	if 3*p.places(scout) <= 4*scout.load.homes || slices.Contains(s.courting, scout) || p.now >= s.faultAt+p.options.Patience/3 {
+	j, s := d.job, d.s
+	if 3*j.chooser.places(scout) <= 4*scout.load.homes || slices.Contains(s.courting, scout) || j.now >= s.faultAt+j.options.Patience/3 {
 		return scout
 	}
 	var best choice
 	weigh := func(n *node) {
 		sameRack := func(o *node) bool { return o.Rack == n.Rack }
 		if (sameRack(scout) || slices.ContainsFunc(others, sameRack)) && !n.unreachable(others) {
-			c, ok := d.standInCost(n, others, cost{conflict: conflict(n, others), load: p.places(n)})
+			c, ok := d.standInCost(n, others, cost{conflict: conflict(n, others), load: j.chooser.places(n)})
 			best.weigh(n, c, ok)
 		}
 	}
 	for _, n := range slices.Concat([]*node{scout}, s.scouts) {
 		weigh(n)
 	}
-	for i, n := range p.sample() {
+	for i, n := range j.chooser.sample() {
 		if weigh(n); i == quickSample {
 			break
 		}

@@ -19,7 +19,7 @@ const (
 // cheapestSpare picks a stand-in that is no scout yet, from another rack if the chain needs one, and rather
 // not from those of avoid. A doubtful node is taken only to avoid a short chain.
 func (d *proposal) cheapestSpare(others, avoid []*node) *node {
-	p, s := d.p, d.s
+	j, s := d.job, d.s
 	// The choice was made before these were asked for a heartbeat, and stands if they have given one.
 	for _, n := range s.courting {
 		if c, ok := d.standInCost(n, others, d.leastCost(n, others)); ok && c.doubt == 0 && c.unheard == 0 && !slices.Contains(s.scouts, n) {
@@ -34,10 +34,10 @@ func (d *proposal) cheapestSpare(others, avoid []*node) *node {
 			best.weigh(n, c, ok)
 		}
 	}
-	for _, n := range slices.Concat(s.named, p.markNeighbours(others)) {
+	for _, n := range slices.Concat(s.named, j.chooser.markNeighbours(others)) {
 		weigh(n)
 	}
-	for i, n := range p.sample() {
+	for i, n := range j.chooser.sample() {
 		// Right after a fault nobody has answered, so that is no flaw yet.
 		flawless := best.cost.doubt == 0 && best.cost.conflict == 0 && best.cost.fit == 0 && best.cost.standing == prompt &&
 			(best.cost.unheard == 0 || len(s.courting) == 0)
@@ -51,22 +51,22 @@ func (d *proposal) cheapestSpare(others, avoid []*node) *node {
 
 // leastCost has the parts of a stand-in's cost that are quick to work out.
 func (d *proposal) leastCost(n *node, others []*node) cost {
-	c := cost{conflict: conflict(n, others), load: 2 * d.p.places(n)}
-	if !d.p.answered(d.s, n) {
+	c := cost{conflict: conflict(n, others), load: 2 * d.job.chooser.places(n)}
+	if !d.job.answered(d.s, n) {
 		c.unheard = 1
 	}
 	// An earlier stand-in has pieces of the gap, and a neighbour has the links.
 	if !slices.Contains(d.s.named, n) {
 		c.stranger = 1
 	}
-	if n.mark == d.p.mark {
+	if d.job.chooser.marked(n) {
 		c.load -= d.worthOfLinks(n, others)
 	}
 	return c
 }
 
 // places is n's load in replicas.
-func (p *Planner) places(n *node) int { return n.load.members + n.courted + p.scale.surplus(n) }
+func (j *chooser) places(n *node) int { return n.load.members + n.courted + j.weigher.scale.surplus(n) }
 
 // worthOfLinks is at most a third of n's usual load. Only the link to the last member carries writes, so it counts most.
 func (d *proposal) worthOfLinks(n *node, others []*node) int {
@@ -82,7 +82,7 @@ func (d *proposal) worthOfLinks(n *node, others []*node) int {
 
 // lineUp returns the members' nodes in the order that they will probably have.
 func (d *proposal) lineUp() []*node {
-	nodes := d.p.nodesOf(d.members)
+	nodes := d.job.nodesOf(d.members)
 	if len(nodes) > 1 && countFull(d.members) == len(nodes) {
 		head := nodes[d.actingHead(d.members)]
 		nodes = slices.Insert(without(nodes, head), 0, head)
@@ -98,12 +98,12 @@ func (n *node) onSideOf(others []*node) bool {
 
 // standInCost completes c, and reports whether n can stand in at all.
 func (d *proposal) standInCost(n *node, others []*node, c cost) (cost, bool) {
-	p, s := d.p, d.s
-	if !d.eligible(n, others) || p.narrowWith(n, others) || !d.founding && !d.anew && s.record.Config.Index(n.Peer) >= 0 {
+	j, s := d.job, d.s
+	if !d.eligible(n, others) || j.narrowWith(n, others) || !d.founding && !d.anew && s.record.Config.Index(n.Peer) >= 0 {
 		return c, false
 	}
 	// A short chain is better than one that does not open.
-	if s.wasStuck(n) && len(others) >= p.settings.MinCopies && !p.narrow(others) {
+	if s.wasStuck(n) && len(others) >= j.settings.MinCopies && !j.narrow(others) {
 		return c, false
 	}
 	// Two replicas that are stuck would take each other's place without end.
@@ -114,12 +114,12 @@ func (d *proposal) standInCost(n *node, others []*node, c cost) (cost, bool) {
 	if c.standing = n.standing(); c.standing > prompt && len(others) > 1 {
 		c.conflict++
 	}
-	switch c.fit = p.fit(s, n); {
+	switch c.fit = j.fit(s, n); {
 	case s.wasStuck(n):
 		c.doubt = 3
-	case p.doubts(s, n) || n.outOfRoom():
+	case j.doubts(s, n) || n.outOfRoom():
 		c.doubt = 2
-	case !n.welcome() && !n.onSideOf(others) || s.damaged(n) || n.health.DiskWait() >= p.options.Stall/2 || n.partedFrom(others):
+	case !n.welcome() && !n.onSideOf(others) || s.damaged(n) || n.health.DiskWait() >= j.options.Stall/2 || n.partedFrom(others):
 		c.doubt = 1
 	}
 	return c, true

@@ -8,12 +8,12 @@ import (
 
 // betterThan returns the members with a better standing than that.
 func (d *proposal) betterThan(limit standing) []cluster.Member {
-	return slices.DeleteFunc(slices.Clone(d.members), func(m cluster.Member) bool { return d.p.node(m.Node).standing() >= limit })
+	return slices.DeleteFunc(slices.Clone(d.members), func(m cluster.Member) bool { return d.job.node(m.Node).standing() >= limit })
 }
 
 // surplus reports whether the chain has its length without m. Slow members count only against each other.
 func (d *proposal) surplus(m cluster.Member) bool {
-	rivals, replicas := d.betterThan(sluggish), d.p.settings.Replicas
+	rivals, replicas := d.betterThan(sluggish), d.job.settings.Replicas
 	if !slices.Contains(rivals, m) {
 		rivals = d.members
 	}
@@ -26,11 +26,11 @@ func (d *proposal) surplus(m cluster.Member) bool {
 // needsWorse reports whether the chain must take a home node that it would otherwise keep out. One that
 // lacks only some log is enough for a second full copy, so a slow one waits while another has its turn.
 func (d *proposal) needsWorse(n *node) bool {
-	p, s := d.p, d.s
+	j, s := d.job, d.s
 	returns := func(m cluster.Member) bool {
-		o := p.node(m.Node)
+		o := j.node(m.Node)
 		return m.Role == cluster.Joiner && s.lacksOnlyLog(o) && !s.damaged(o) &&
-			(!slices.Contains(s.members, o) || p.until(s, s.epochAt+hiccupPatience*p.options.Patience))
+			(!slices.Contains(s.members, o) || j.until(s, s.epochAt+hiccupPatience*j.options.Patience))
 	}
 	return d.urgent() && (n.standing() < sluggish || !slices.ContainsFunc(d.members, returns))
 }
@@ -39,8 +39,8 @@ func (d *proposal) needsWorse(n *node) bool {
 // A copy that is under way goes on. A new one burdens its source, so it begins only for a member that holds commits up for as long
 // as a failover would, only once that has lasted as long as the copy will, and never in an overload.
 func (d *proposal) succeeds(m cluster.Member) bool {
-	p, s, n := d.p, d.s, d.p.node(m.Node)
-	good, wanted := d.betterThan(overworked), min(2, p.settings.Replicas)
+	j, s, n := d.job, d.s, d.job.node(m.Node)
+	good, wanted := d.betterThan(overworked), min(2, j.settings.Replicas)
 	if d.urgent() || countFull(good) >= wanted || !slices.Contains(good, m) {
 		return false
 	}
@@ -51,10 +51,10 @@ func (d *proposal) succeeds(m cluster.Member) bool {
 		return false
 	}
 	// A turn to copy may come at any time, which would not have the shard decided again.
-	p.retry(s, p.options.Heartbeat)
+	j.retry(s, j.options.Heartbeat)
 	coming := slices.DeleteFunc(good, func(o cluster.Member) bool { return o.Role == cluster.StandIn })
-	return len(coming) < wanted && slices.Contains(s.members, n) && (p.now-s.epochAt).Seconds()*usualCopyRate >= float64(s.size) &&
-		n.welcome() && p.hasRoom(s, n) && p.fit(s, n) == cluster.Roomy && !p.detector.Overloaded()
+	return len(coming) < wanted && slices.Contains(s.members, n) && (j.now-s.epochAt).Seconds()*usualCopyRate >= float64(s.size) &&
+		n.welcome() && j.hasRoom(s, n) && j.fit(s, n) == cluster.Roomy && !j.detector.Overloaded()
 }
 
 // usualCopyRate is in bytes a second.

@@ -8,10 +8,18 @@ import (
 	"example.com/catena/internal/membership/state"
 )
 
+// Commands turns an operator's commands into Changes. The caller commits each, or gives up on it, as it does with Plan's.
+type Commands struct {
+	*view
+	keeper    *keeper
+	repairer  *repairer
+	recoverer *recoverer
+}
+
 // DeclareDestroyed records an operator's word that a node's disk is gone for
 // good. Its shards are rebuilt without a grace period, and no recovery waits for it.
-func (p *Planner) DeclareDestroyed(name cluster.NodeName) (*state.Change, error) {
-	return p.editNode(name, func(n *node, r *state.NodeRecord) error {
+func (j *Commands) DeclareDestroyed(name cluster.NodeName) (*state.Change, error) {
+	return j.editNode(name, func(n *node, r *state.NodeRecord) error {
 		if !n.health.State.Down() && !n.gone() {
 			return fmt.Errorf("node %q is not down: stop it, and wait until the status shows that", name)
 		}
@@ -21,13 +29,13 @@ func (p *Planner) DeclareDestroyed(name cluster.NodeName) (*state.Change, error)
 }
 
 // Drain moves all of a node's shards elsewhere, and gives it no new ones.
-func (p *Planner) Drain(name cluster.NodeName) (*state.Change, error) {
-	return p.editNode(name, func(n *node, r *state.NodeRecord) error {
-		left := slices.DeleteFunc(slices.Clone(p.ring), func(o *node) bool { return o == n || !o.stays() })
-		if len(left) < p.settings.Replicas {
-			return fmt.Errorf("draining node %q would leave %d nodes for chains of %d: add a node first", name, len(left), p.settings.Replicas)
+func (j *Commands) Drain(name cluster.NodeName) (*state.Change, error) {
+	return j.editNode(name, func(n *node, r *state.NodeRecord) error {
+		left := slices.DeleteFunc(slices.Clone(j.ring), func(o *node) bool { return o == n || !o.stays() })
+		if len(left) < j.settings.Replicas {
+			return fmt.Errorf("draining node %q would leave %d nodes for chains of %d: add a node first", name, len(left), j.settings.Replicas)
 		}
-		if p.narrow(left) {
+		if j.narrow(left) {
 			return fmt.Errorf("draining node %q would leave only %s, and a chain needs two racks: add a node in another rack, "+
 				"or remove nodes until the cluster has two racks", name, rackPhrase(left))
 		}
@@ -37,20 +45,20 @@ func (p *Planner) Drain(name cluster.NodeName) (*state.Change, error) {
 }
 
 // Undrain lets a node have its share again.
-func (p *Planner) Undrain(name cluster.NodeName) (*state.Change, error) {
-	return p.editNode(name, func(_ *node, r *state.NodeRecord) error {
+func (j *Commands) Undrain(name cluster.NodeName) (*state.Change, error) {
+	return j.editNode(name, func(_ *node, r *state.NodeRecord) error {
 		r.Draining = false
 		return nil
 	})
 }
 
 // Remove retires a node that no shard needs any more.
-func (p *Planner) Remove(name cluster.NodeName) (*state.Change, error) {
-	return p.editNode(name, func(n *node, r *state.NodeRecord) error {
-		needs := len(p.needing(n))
+func (j *Commands) Remove(name cluster.NodeName) (*state.Change, error) {
+	return j.editNode(name, func(n *node, r *state.NodeRecord) error {
+		needs := len(j.needing(n))
 		switch {
 		case n.gone():
-		case len(p.alarmedShards(n)) > 0:
+		case len(j.keeper.alarmedShards(n)) > 0:
 			return fmt.Errorf("node %q keeps copies with writes that their chains lack: discard those first", name)
 		case needs > 0 && r.Draining:
 			return fmt.Errorf("%d shards still need the copies on node %q: wait until it is drained", needs, name)
@@ -73,9 +81,9 @@ func remains(name cluster.NodeName, runs []cluster.RunID) state.NodeRecord {
 	return r
 }
 
-func (p *Planner) editNode(name cluster.NodeName, edit func(*node, *state.NodeRecord) error) (*state.Change, error) {
-	p.sync()
-	n := p.listed(name)
+func (j *Commands) editNode(name cluster.NodeName, edit func(*node, *state.NodeRecord) error) (*state.Change, error) {
+	j.sync()
+	n := j.listed(name)
 	if n == nil {
 		return nil, fmt.Errorf("there is no node named %q", name)
 	}
@@ -83,5 +91,5 @@ func (p *Planner) editNode(name cluster.NodeName, edit func(*node, *state.NodeRe
 	if err := edit(n, &record); err != nil {
 		return nil, err
 	}
-	return &state.Change{Format: state.Format, Base: p.synced, Nodes: []*state.NodeRecord{&record}}, nil
+	return &state.Change{Format: state.Format, Base: j.synced, Nodes: []*state.NodeRecord{&record}}, nil
 }

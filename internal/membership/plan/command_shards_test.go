@@ -13,7 +13,7 @@ import (
 func (w *world) addShard() {
 	w.t.Helper()
 	id := len(w.committed)
-	change, err := w.planner.AddShards(id + 1)
+	change, err := w.planner.Commands.AddShards(id + 1)
 	w.want(err == nil && w.state.Apply(change) == nil, "no shard is added: %v", err)
 	w.committed, w.commitAt, w.tables = append(w.committed, 0), append(w.commitAt, 0), append(w.tables, nil)
 	w.await(time.Minute, "the added shard takes writes", func() bool { return w.commitAt[id] == w.now })
@@ -45,7 +45,7 @@ func TestANodeThatWasCalledDestroyedKeepsItsCopyOfAShardThatIsAddedAgain(t *test
 			w.want(alarm != nil && alarm.Write == kept.at(40) && !alarm.Vague, "the alarm is %+v", alarm)
 			w.want(w.commitAt[1] == w.now, "the new shard takes no writes")
 
-			w.commit(w.planner.Discard(holder.Node, nil))
+			w.commit(w.planner.Commands.Discard(holder.Node, nil))
 			w.await(time.Minute, "the alarm ends", func() bool { return !w.state.Shard(1).Barred(holder.Node) })
 			w.awaitWhole(time.Minute)
 		})
@@ -57,7 +57,7 @@ func TestAnAddedShardThatIsInNoFolderOpensAfterARebuild(t *testing.T) {
 	w.loseService()
 	w.machines[0].Count = 2
 	w.run(time.Second)
-	change, err := w.planner.Rebuild(Attestation{Nodes: 3}, 7)
+	change, err := w.planner.Rebuilder.Rebuild(Attestation{Nodes: 3}, 7)
 	w.want(err == nil && w.state.Apply(change) == nil, "the rebuild fails: %v", err)
 	w.committed, w.commitAt, w.tables = append(w.committed, 0), append(w.commitAt, 0), append(w.tables, nil)
 	for _, m := range w.machines {
@@ -83,6 +83,6 @@ func TestAReportFromBeforeAShardIsAddedCounts(t *testing.T) {
 func TestALostServiceDoesNotBlameTheLevel(t *testing.T) {
 	w := newWorld(t, 3, 3, 1, Options{})
 	w.loseService()
-	_, err := w.planner.AddShards(2)
+	_, err := w.planner.Commands.AddShards(2)
 	w.want(errors.Is(err, cluster.ErrNotPlaced), "the refusal is: %v", err)
 }

@@ -16,38 +16,38 @@ import (
 var ErrOvertaken = errors.New("see `catena status`, and give the command again if it still applies")
 
 // Following returns the change of a command, unless that rests on something which has taken a turn after the version seen.
-func (p *Planner) Following(seen cluster.MapVersion, command func() (*state.Change, error)) (*state.Change, error) {
+func (j *Commands) Following(seen cluster.MapVersion, command func() (*state.Change, error)) (*state.Change, error) {
 	change, err := command()
 	if change == nil || err != nil {
 		return nil, err
 	}
-	if err := p.checkTurns(seen, change); err != nil {
-		p.sync()
+	if err := j.checkTurns(seen, change); err != nil {
+		j.sync()
 		return nil, fmt.Errorf("%w since the command was given: %w", err, ErrOvertaken)
 	}
 	return change, nil
 }
 
-func (p *Planner) checkTurns(seen cluster.MapVersion, c *state.Change) error {
-	if seen > p.state.Version() {
+func (j *Commands) checkTurns(seen cluster.MapVersion, c *state.Change) error {
+	if seen > j.state.Version() {
 		return errors.New("the membership service has gone back")
 	}
 	var names []cluster.NodeName
 	for _, r := range c.Nodes {
-		if r.OrderedSince(p.state.Node(r.Name)) {
+		if r.OrderedSince(j.state.Node(r.Name)) {
 			names = append(names, r.Name)
 		}
 	}
 	for _, r := range c.Shards {
 		id := r.Config.Shard
-		if p.state.ShardTurn(id) > seen {
+		if j.state.ShardTurn(id) > seen {
 			return fmt.Errorf("shard %d has changed", id)
 		}
-		names = append(names, p.state.Shard(id).Holders()...)
+		names = append(names, j.state.Shard(id).Holders()...)
 	}
-	for _, n := range p.lookUp(names) {
+	for _, n := range j.lookUp(names) {
 		// The leader acts on what it knows of a node before that is on record.
-		if known, _ := n.wantedRecord(); p.state.NodeTurn(n.Node) > seen || known.TurnsFrom(&n.record) {
+		if known, _ := n.wantedRecord(); j.state.NodeTurn(n.Node) > seen || known.TurnsFrom(&n.record) {
 			return fmt.Errorf("node %q has changed", n.Node)
 		}
 	}

@@ -10,9 +10,11 @@ import (
 
 func TestAWordDoesNothingInALaterOutage(t *testing.T) {
 	for name, word := range map[string]func(p *Planner, absent *machine) (*state.Change, error){
-		"accept-loss": func(p *Planner, _ *machine) (*state.Change, error) { return p.AcceptLoss(0) },
-		"recover":     func(p *Planner, m *machine) (*state.Change, error) { return p.RecoverWithout([]string{string(m.Node)}) },
-		"destroyed":   func(p *Planner, m *machine) (*state.Change, error) { return p.DeclareDestroyed(m.Node) },
+		"accept-loss": func(p *Planner, _ *machine) (*state.Change, error) { return p.Commands.AcceptLoss(0) },
+		"recover": func(p *Planner, m *machine) (*state.Change, error) {
+			return p.Commands.RecoverWithout([]string{string(m.Node)})
+		},
+		"destroyed": func(p *Planner, m *machine) (*state.Change, error) { return p.Commands.DeclareDestroyed(m.Node) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 3, 3, 1, Options{})
@@ -27,7 +29,7 @@ func TestAWordDoesNothingInALaterOutage(t *testing.T) {
 			powerCut()
 			seen := w.state.Version()
 			arrive := func() (*state.Change, error) {
-				return w.planner.Following(seen, func() (*state.Change, error) { return word(w.planner, absent) })
+				return w.planner.Commands.Following(seen, func() (*state.Change, error) { return word(w.planner, absent) })
 			}
 			w.start(absent)
 			w.awaitWhole(10 * time.Second)
@@ -36,7 +38,7 @@ func TestAWordDoesNothingInALaterOutage(t *testing.T) {
 				_, err := arrive()
 				w.want(errors.Is(err, ErrOvertaken), "the late word ends with %v", err)
 				w.run(5 * time.Second)
-				w.want(!w.planner.Explain(0).Available, "the shard has gone on")
+				w.want(!w.planner.Status.Explain(0).Available, "the shard has gone on")
 				w.elect()
 				w.run(5 * time.Second)
 			}
@@ -52,7 +54,7 @@ func TestAWordForAShardThatWasWellDoesNothingOnceItsNodesAreDown(t *testing.T) {
 	seen := w.state.Version()
 	w.kill(w.chain(0)...)
 	w.run(5 * time.Second)
-	_, err := w.planner.Following(seen, func() (*state.Change, error) { return w.planner.AcceptLoss(0) })
+	_, err := w.planner.Commands.Following(seen, func() (*state.Change, error) { return w.planner.Commands.AcceptLoss(0) })
 	w.want(errors.Is(err, ErrOvertaken), "the late word ends with %v", err)
 }
 
@@ -60,12 +62,12 @@ func TestADrainCanBeRepeatedUntilItIsTakenBack(t *testing.T) {
 	w := newWorld(t, 4, 4, 1, Options{})
 	name, seen := w.machines[0].Node, w.state.Version()
 	drain := func() (*state.Change, error) {
-		return w.planner.Following(seen, func() (*state.Change, error) { return w.planner.Drain(name) })
+		return w.planner.Commands.Following(seen, func() (*state.Change, error) { return w.planner.Commands.Drain(name) })
 	}
 	w.commit(drain())
 	w.run(5 * time.Second)
 	w.commit(drain())
-	w.commit(w.planner.Undrain(name))
+	w.commit(w.planner.Commands.Undrain(name))
 	_, err := drain()
 	w.want(errors.Is(err, ErrOvertaken), "the late drain ends with %v", err)
 }
@@ -73,7 +75,7 @@ func TestADrainCanBeRepeatedUntilItIsTakenBack(t *testing.T) {
 func TestAnUndrainThatChangesNothingStillStopsALateDrain(t *testing.T) {
 	w := newWorld(t, 4, 4, 1, Options{})
 	name, seen := w.machines[0].Node, w.state.Version()
-	w.commit(w.planner.Undrain(name))
-	_, err := w.planner.Following(seen, func() (*state.Change, error) { return w.planner.Drain(name) })
+	w.commit(w.planner.Commands.Undrain(name))
+	_, err := w.planner.Commands.Following(seen, func() (*state.Change, error) { return w.planner.Commands.Drain(name) })
 	w.want(errors.Is(err, ErrOvertaken), "the late drain ends with %v", err)
 }

@@ -34,11 +34,11 @@ func giveWord(r *state.ShardRecord, reach cluster.Position) {
 // RecoverWithout lets the shards that wait for these nodes go on without them.
 // A name that no node has stands for the absent nodes of that rack. If the
 // folders of all other members are old copies, acknowledged writes are left out.
-func (p *Planner) RecoverWithout(names []string) (*state.Change, error) {
-	p.sync()
+func (j *Commands) RecoverWithout(names []string) (*state.Change, error) {
+	j.sync()
 	var absent []*node
 	for _, name := range names {
-		nodes, err := p.absentNodes(name)
+		nodes, err := j.absentNodes(name)
 		if err != nil {
 			return nil, err
 		}
@@ -46,15 +46,15 @@ func (p *Planner) RecoverWithout(names []string) (*state.Change, error) {
 	}
 	needed := false
 	for _, n := range absent {
-		for _, s := range p.shards {
+		for _, s := range j.shards {
 			// The call is safe to repeat, also once the shard has gone on.
 			needed = needed || slices.Contains(s.record.Without, n.Node) || s.record.IsLate(n.Node) && s.record.Config.Recovery == nil
 			if recovery := s.record.Config.Recovery; recovery == nil || recovery.Assembly != nil {
 				continue
 			}
-			if t := p.tally(s); slices.Contains(t.dispensable(s), n) {
+			if t := j.recoverer.tally(s); slices.Contains(t.dispensable(s), n) {
 				needed = true
-				p.edit(s, func(r *state.ShardRecord) {
+				j.edit(s, func(r *state.ShardRecord) {
 					giveWord(r, t.best.name(r.Config.Epoch))
 					r.Without = append(slices.Clip(r.Without), n.Node)
 				})
@@ -64,15 +64,15 @@ func (p *Planner) RecoverWithout(names []string) (*state.Change, error) {
 	if !needed {
 		return nil, fmt.Errorf("no shard can be recovered by going on without %q: the status says what each waits for", names)
 	}
-	return p.change(), nil
+	return j.change(), nil
 }
 
 // absentNodes returns the node of that name, or else the nodes of that rack that cannot report.
-func (p *Planner) absentNodes(name string) ([]*node, error) {
-	named := []*node{p.listed(cluster.NodeName(name))}
+func (j *Commands) absentNodes(name string) ([]*node, error) {
+	named := []*node{j.listed(cluster.NodeName(name))}
 	if named[0] == nil {
 		rack := cluster.PlaceName(name)
-		named = slices.DeleteFunc(slices.Clone(p.ring), func(n *node) bool { return rack == "" || n.Rack != rack || p.listed(n.Node) == nil })
+		named = slices.DeleteFunc(slices.Clone(j.ring), func(n *node) bool { return rack == "" || n.Rack != rack || j.listed(n.Node) == nil })
 	}
 	if len(named) == 0 {
 		return nil, fmt.Errorf("there is no node or rack named %q", name)
@@ -86,28 +86,28 @@ func (p *Planner) absentNodes(name string) ([]*node, error) {
 
 // AcceptLoss lets a shard that cannot be recovered in full carry on from what
 // the reachable nodes hold. Acknowledged writes may be lost.
-func (p *Planner) AcceptLoss(id cluster.ShardID) (*state.Change, error) {
-	p.sync()
-	if int(id) >= len(p.shards) {
-		return nil, fmt.Errorf("there is no shard %d: the cluster has shards 0 to %d", id, len(p.shards)-1)
+func (j *Commands) AcceptLoss(id cluster.ShardID) (*state.Change, error) {
+	j.sync()
+	if int(id) >= len(j.shards) {
+		return nil, fmt.Errorf("there is no shard %d: the cluster has shards 0 to %d", id, len(j.shards)-1)
 	}
-	s := p.shards[id]
+	s := j.shards[id]
 	if s.record.LastOpenMembers() == nil {
 		return nil, fmt.Errorf("shard %d has never taken a write, so it has nothing to lose", id)
 	}
 	for i, m := range s.record.Config.FullMembers() {
 		n := s.members[i]
-		if c := p.condition(s, n, m); c != lost && c != damaged && !n.health.State.Down() {
+		if c := j.repairer.condition(s, n, m); c != lost && c != damaged && !n.health.State.Down() {
 			return nil, fmt.Errorf("shard %d has lost nothing: node %q has a full copy", id, m.Node)
 		}
 	}
 	if s.record.AcceptLoss {
 		// Another seal would only void the reports and begin the wait for them anew.
-		return p.change(), nil
+		return j.change(), nil
 	}
 	var reach cluster.Position
 	if recovery := s.record.Config.Recovery; recovery != nil {
-		t, assembly := p.tally(s), recovery.Assembly
+		t, assembly := j.recoverer.tally(s), recovery.Assembly
 		if assembly == nil {
 			assembly, _ = t.assemble(s)
 		}
@@ -117,14 +117,14 @@ func (p *Planner) AcceptLoss(id cluster.ShardID) (*state.Change, error) {
 		if due := t.due(); len(due) > 0 {
 			return nil, fmt.Errorf("shard %d has yet to hear what is left on %s: %w", id, joinNames(namesOf(due)), ErrReportsDue)
 		}
-		if len(p.rivalsUp(s, t)) > 0 {
+		if len(j.recoverer.rivalsUp(s, t)) > 0 {
 			return nil, fmt.Errorf("shard %d has two histories, which the status lists: first stop the nodes that have the one to give up", id)
 		}
 		reach = t.best.name(s.record.Config.Epoch)
 	}
-	p.edit(s, func(r *state.ShardRecord) { r.AcceptLoss, r.Without, r.Reach = true, nil, reach })
-	p.seal(s)
-	return p.change(), nil
+	j.edit(s, func(r *state.ShardRecord) { r.AcceptLoss, r.Without, r.Reach = true, nil, reach })
+	j.recoverer.seal(s)
+	return j.change(), nil
 }
 
 // historyNamed words a record's Reach.

@@ -13,11 +13,11 @@ import (
 // Nodes register with their files, so a service that has forgotten that alarm raises it again.
 
 // setAside takes the next step towards that, for a shard that has a full copy and too few nodes.
-func (p *Planner) setAside(s *shard) {
+func (j *keeper) setAside(s *shard) {
 	var orders []cluster.Aside
 	var done []cluster.Peer
 	for _, a := range s.record.Alarms {
-		n := p.node(a.Node)
+		n := j.node(a.Node)
 		claim := s.claim(n, n.Peer)
 		end, stranded := strands(s.record.Rifts, claim.Holdings)
 		if !stranded || a.Unwanted || s.record.Forced() || !n.usable() || n.outOfRoom() {
@@ -28,15 +28,15 @@ func (p *Planner) setAside(s *shard) {
 		}
 	}
 	if !slices.Equal(orders, s.record.Config.SetAside) {
-		s.asideAt = p.now
-		p.edit(s, func(r *state.ShardRecord) { r.Config.SetAside = orders })
+		s.asideAt = j.now
+		j.edit(s, func(r *state.ShardRecord) { r.Config.SetAside = orders })
 	}
 	// The first node to be let in may end the epoch, and with it the others' orders.
-	if len(done) < len(orders) && p.until(s, s.asideAt+p.patience()) {
+	if len(done) < len(orders) && j.until(s, s.asideAt+j.patience()) {
 		return
 	}
 	for _, peer := range done {
-		p.edit(s, func(r *state.ShardRecord) {
+		j.edit(s, func(r *state.ShardRecord) {
 			r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a state.Alarm) bool { return a.Node == peer.Node })
 			forgetAside(r, peer.Node)
 			r.Aside = append(r.Aside, peer.Node)
@@ -46,28 +46,28 @@ func (p *Planner) setAside(s *shard) {
 }
 
 // noteFiles tells the shards of which n's new session has a file.
-func (p *Planner) noteFiles(n *node) {
+func (j *keeper) noteFiles(n *node) {
 	for _, file := range n.AsideFiles {
-		if int(file.Shard) < len(p.shards) {
-			s := p.shards[file.Shard]
+		if int(file.Shard) < len(j.shards) {
+			s := j.shards[file.Shard]
 			s.filedBy = append(without(s.filedBy, n), n)
-			p.touch(s)
+			j.touch(s)
 		}
 	}
 }
 
 // alarmForFiles keeps an alarm for each node with a file that is not dismissed, until its disk is gone.
-func (p *Planner) alarmForFiles(s *shard) {
-	for _, n := range slices.Concat(p.lookUp(s.record.Aside), s.filedBy) {
+func (j *keeper) alarmForFiles(s *shard) {
+	for _, n := range slices.Concat(j.lookUp(s.record.Aside), s.filedBy) {
 		stands := func(file cluster.AsideFile) bool {
 			covers := func(d state.Dismissal) bool { return d.Node == n.Node && file.Epoch <= d.Through }
 			return file.Shard == s.id && !slices.ContainsFunc(s.record.Dismissed, covers)
 		}
 		switch alarmed := slices.Contains(s.record.Aside, n.Node); {
 		case alarmed && n.gone():
-			p.edit(s, func(r *state.ShardRecord) { forgetAside(r, n.Node) })
+			j.edit(s, func(r *state.ShardRecord) { forgetAside(r, n.Node) })
 		case !alarmed && !n.gone() && slices.ContainsFunc(n.AsideFiles, stands):
-			p.edit(s, func(r *state.ShardRecord) { r.Aside = append(slices.Clip(r.Aside), n.Node) })
+			j.edit(s, func(r *state.ShardRecord) { r.Aside = append(slices.Clip(r.Aside), n.Node) })
 		}
 	}
 }

@@ -29,13 +29,13 @@ func (f folder) stale() bool { return f.session != f.of.session }
 
 // noteFolder tells the shards of which n's new session has a copy. That is known
 // before any of its reports, and so before it can be given a place in the chain.
-func (p *Planner) noteFolder(n *node, memos []cluster.Memo) {
-	p.noteFiles(n)
+func (j *keeper) noteFolder(n *node, memos []cluster.Memo) {
+	j.noteFiles(n)
 	for _, m := range memos {
-		if !m.Held || int(m.Shard) >= len(p.shards) {
+		if !m.Held || int(m.Shard) >= len(j.shards) {
 			continue
 		}
-		f, s := folder{of: n, session: n.session, taken: m.Taken, since: p.now}, p.shards[m.Shard]
+		f, s := folder{of: n, session: n.session, taken: m.Taken, since: j.now}, j.shards[m.Shard]
 		f.memoless = m.Taken > 0 && m.Epoch == 0 && m.Sealed == 0
 		s.folders = append(slices.DeleteFunc(s.folders, folder.stale), f)
 	}
@@ -66,7 +66,7 @@ func (s *shard) knownCopies() (copies []folder) {
 }
 
 // doubtFolders compares the nodes' folders with the record. It makes each node late whose copy is older than the last rift, and has not been looked at.
-func (p *Planner) doubtFolders(s *shard) {
+func (j *keeper) doubtFolders(s *shard) {
 	r := s.record
 	if len(r.Rifts) == 0 {
 		return
@@ -79,7 +79,7 @@ func (p *Planner) doubtFolders(s *shard) {
 		}
 	}
 	if len(doubted) > 0 {
-		p.edit(s, func(r *state.ShardRecord) { r.MakeLate(doubted...) })
+		j.edit(s, func(r *state.ShardRecord) { r.MakeLate(doubted...) })
 	}
 }
 

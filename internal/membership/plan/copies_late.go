@@ -19,12 +19,12 @@ func passRun(r *state.ShardRecord, peer cluster.Peer) {
 }
 
 // checkLate lets in each late node that has reported, or raises an alarm for it.
-func (p *Planner) checkLate(s *shard) {
+func (j *keeper) checkLate(s *shard) {
 	// A recovery that has yet to choose its history may take any copy in.
 	choosing := s.record.Config.Recovery != nil && s.record.Config.Recovery.Assembly == nil
-	for _, n := range p.lookUp(s.record.Config.Late) {
+	for _, n := range j.lookUp(s.record.Config.Late) {
 		if n.removed() {
-			p.edit(s, func(r *state.ShardRecord) { passRun(r, n.Peer) })
+			j.edit(s, func(r *state.ShardRecord) { passRun(r, n.Peer) })
 		}
 		holdings := s.claim(n, n.Peer).Holdings
 		if holdings == nil || n.gone() || choosing {
@@ -33,12 +33,12 @@ func (p *Planner) checkLate(s *shard) {
 		alarm := s.record.AlarmOf(n.Node)
 		switch write, rift := s.record.Rifts.LeftOut(holdings); {
 		case rift == nil && alarm == nil:
-			p.edit(s, func(r *state.ShardRecord) { passRun(r, n.Peer) })
+			j.edit(s, func(r *state.ShardRecord) { passRun(r, n.Peer) })
 		case rift == nil || alarm != nil && alarm.Write == write:
 		case !s.missedByAssembly(n, write):
-			p.edit(s, func(r *state.ShardRecord) { r.RaiseAlarm(leftOutAlarm(n.Peer, write, rift)) })
+			j.edit(s, func(r *state.ShardRecord) { r.RaiseAlarm(leftOutAlarm(n.Peer, write, rift)) })
 		case n.usable():
-			p.seal(s)
+			j.recoverer.seal(s)
 			return
 		}
 	}

@@ -12,10 +12,10 @@ import (
 // forcingOrders are the ways in which an operator has shard 0 go on without an absent node.
 var forcingOrders = map[string]func(*Planner, cluster.NodeName) (*state.Change, error){
 	"recover --without": func(p *Planner, n cluster.NodeName) (*state.Change, error) {
-		return p.RecoverWithout([]string{string(n)})
+		return p.Commands.RecoverWithout([]string{string(n)})
 	},
-	"destroyed":   (*Planner).DeclareDestroyed,
-	"accept-loss": func(p *Planner, _ cluster.NodeName) (*state.Change, error) { return p.AcceptLoss(0) },
+	"destroyed":   declareDestroyed,
+	"accept-loss": func(p *Planner, _ cluster.NodeName) (*state.Change, error) { return p.Commands.AcceptLoss(0) },
 }
 
 // A node leaves its chain with writes that the others then lose, since their folders come back as older copies.
@@ -36,9 +36,9 @@ func TestAForcedRecoveryKeepsTheCopyOfAFormerMember(t *testing.T) {
 	w.wantWaiting(20*time.Second, "may be only on", standIn)
 
 	// The older copies lack an epoch that has opened.
-	_, err := w.planner.RecoverWithout([]string{string(standIn.Node)})
+	_, err := w.planner.Commands.RecoverWithout([]string{string(standIn.Node)})
 	w.want(err != nil, "a word that should lose nothing is taken")
-	w.commit(w.planner.AcceptLoss(0))
+	w.commit(w.planner.Commands.AcceptLoss(0))
 	w.awaitWrites(10 * time.Second)
 	t.Logf("%s has %d acknowledged entries, history resumes after %d, and the late nodes are %v", former.Node, former.copies[0].prefix, older, w.config(0).Late)
 	w.run(30 * time.Second)
@@ -109,11 +109,11 @@ func TestAcceptLossKeepsTheCopyOfANodeThatReportedAndLeft(t *testing.T) {
 			if !reportsFirst {
 				w.isolate(holder)
 			}
-			w.commit(w.planner.AcceptLoss(0))
+			w.commit(w.planner.Commands.AcceptLoss(0))
 			w.run(100 * ms)
 			w.isolate(holder)
 			w.wantWaiting(20*time.Second, "word has lapsed")
-			w.commit(w.planner.AcceptLoss(0))
+			w.commit(w.planner.Commands.AcceptLoss(0))
 			w.awaitWrites(10 * time.Second)
 			t.Logf("%d entries were acknowledged, history resumes at %d, and the late nodes are %v", acknowledged, w.committed[0], w.config(0).Late)
 			w.run(30 * time.Second)
@@ -135,7 +135,7 @@ func TestALateNodeIsCheckedAgainstEveryForcedRecovery(t *testing.T) {
 	w.start(chain[0])
 	w.start(chain[1])
 	w.wantWaiting(20*time.Second, "may be only on", late)
-	w.commit(w.planner.RecoverWithout([]string{string(late.Node)}))
+	w.commit(w.planner.Commands.RecoverWithout([]string{string(late.Node)}))
 	w.awaitWrites(10 * time.Second)
 
 	chain = w.chain(0)
@@ -145,7 +145,7 @@ func TestALateNodeIsCheckedAgainstEveryForcedRecovery(t *testing.T) {
 		w.start(m)
 	}
 	w.wantWaiting(20*time.Second, "accept the loss")
-	w.commit(w.planner.AcceptLoss(0))
+	w.commit(w.planner.Commands.AcceptLoss(0))
 	w.awaitWrites(10 * time.Second)
 	w.start(late)
 	w.run(time.Second)
@@ -164,7 +164,7 @@ func TestAForcedRecoveryKeepsTheLogOfADamagedMember(t *testing.T) {
 		w.start(m)
 	}
 	w.wantWaiting(20*time.Second, "accept the loss")
-	w.commit(w.planner.AcceptLoss(0))
+	w.commit(w.planner.Commands.AcceptLoss(0))
 	w.awaitWrites(10 * time.Second)
 	w.want(w.state.Shard(0).Alarmed(chain[0].Node), "the damaged copy has no alarm: %+v", w.state.Shard(0))
 }
@@ -173,9 +173,9 @@ func TestOnlyAForcedRecoveryBeginsAnEra(t *testing.T) {
 	w := newWorld(t, 6, 6, 1, Options{})
 	for era, goOn := range []func(*machine){
 		w.start,
-		func(m *machine) { w.commit(w.planner.RecoverWithout([]string{string(m.Node)})) },
-		func(m *machine) { w.commit(w.planner.DeclareDestroyed(m.Node)) },
-		func(*machine) { w.commit(w.planner.AcceptLoss(0)) },
+		func(m *machine) { w.commit(w.planner.Commands.RecoverWithout([]string{string(m.Node)})) },
+		func(m *machine) { w.commit(w.planner.Commands.DeclareDestroyed(m.Node)) },
+		func(*machine) { w.commit(w.planner.Commands.AcceptLoss(0)) },
 	} {
 		chain := w.chain(0)
 		w.kill(chain...)
@@ -218,10 +218,10 @@ func TestAnAcceptedLossAsksForANodeIfEveryCopyMustBeKept(t *testing.T) {
 		w.start(m)
 	}
 	w.wantWaiting(20*time.Second, "accept the loss")
-	w.commit(w.planner.AcceptLoss(0))
+	w.commit(w.planner.Commands.AcceptLoss(0))
 	w.wantWaiting(20*time.Second, "start one with an empty folder")
 	w.add("rack0")
-	w.await(10*time.Second, "three alarms", func() bool { return len(w.planner.Explain(0).KeptBy) == 3 })
+	w.await(10*time.Second, "three alarms", func() bool { return len(w.planner.Status.Explain(0).KeptBy) == 3 })
 }
 
 // A node that is asked as a blank may turn out to have a copy, such as an old folder's. No chain has named it.
@@ -230,7 +230,7 @@ func TestASealAsksEveryNodeThatKeepsACopy(t *testing.T) {
 	chain := w.chain(0)
 	w.kill(chain...)
 	w.wantWaiting(time.Minute, "is down", chain...)
-	w.commit(w.planner.AcceptLoss(0))
+	w.commit(w.planner.Commands.AcceptLoss(0))
 	w.await(10*time.Second, "an assembly", func() bool { r := w.config(0).Recovery; return r != nil && r.Assembly != nil })
 	recovery := w.config(0).Recovery
 	keeper := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return !slices.Contains(recovery.Asked, m.Node) })]
@@ -241,7 +241,7 @@ func TestASealAsksEveryNodeThatKeepsACopy(t *testing.T) {
 		r.Alarms = []state.Alarm{{Peer: keeper.Peer}}
 	})
 	for range 2 {
-		w.planner.seal(s)
+		w.planner.recoverer.seal(s)
 		w.want(s.record.Barred(keeper.Node) && slices.Contains(s.record.Config.Recovery.Asked, keeper.Node), "%s is forgotten: %+v", keeper.Node, s.record)
 	}
 }
@@ -282,4 +282,8 @@ func TestASalvageGoesOnAlongTheTableOfItsDatabase(t *testing.T) {
 	}}
 	a := salvage(s, answers)
 	w.want(a != nil && a.End == end && a.Table.Start() == 29, "the salvage is %+v", a)
+}
+
+func declareDestroyed(p *Planner, n cluster.NodeName) (*state.Change, error) {
+	return p.Commands.DeclareDestroyed(n)
 }

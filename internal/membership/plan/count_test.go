@@ -13,7 +13,7 @@ func TestARebuildLearnsOfAddedShardsFromANodeWithNoCopy(t *testing.T) {
 	idle := survivor("a", cluster.Binding{Cluster: "old", Settings: settings}, 0)
 	idle.Count = 3
 	_ = p.Register(0, idle)
-	change, err := p.Rebuild(Attestation{Nodes: 2, Stopped: []cluster.NodeName{"b"}}, 7)
+	change, err := p.Rebuilder.Rebuild(Attestation{Nodes: 2, Stopped: []cluster.NodeName{"b"}}, 7)
 	if err != nil || len(change.Shards) != 3 || change.Shards[0].Config.Doubt == 0 {
 		t.Fatalf("want three shards that compare their ranges, got %+v and %v", change, err)
 	}

@@ -11,7 +11,7 @@ import (
 
 func (w *world) expectObstacle(m *machine, want string) {
 	w.t.Helper()
-	if got := w.planner.obstacle(w.planner.nodes[m.Node]); !strings.Contains(got, want) {
+	if got := w.planner.Status.obstacle(w.planner.nodes[m.Node]); !strings.Contains(got, want) {
 		w.t.Errorf("the obstacle of %s is %q, without %q", m.Node, got, want)
 	}
 }
@@ -25,7 +25,7 @@ func drainBehindACopy(t *testing.T) (w *world, drained, target *machine, copied 
 		n := w.planner.nodes[target.Node]
 		return n != nil && n.load.copying == 1
 	})
-	w.commit(w.planner.Drain(drained.Node))
+	w.commit(w.planner.Commands.Drain(drained.Node))
 	w.run(5 * time.Second)
 	return w, drained, target, w.planner.shards[w.planner.nodes[target.Node].shards[0]]
 }
@@ -60,7 +60,7 @@ func TestADrainingStandInIsFilledIfNoOtherNodeCanBe(t *testing.T) {
 	w := newWorld(t, 3, 3, 1, Options{StandInGrace: time.Second})
 	spare, s := w.add("rack3"), w.planner.shards[0]
 	w.run(5 * time.Second)
-	w.commit(w.planner.Drain(spare.Node))
+	w.commit(w.planner.Commands.Drain(spare.Node))
 	w.kill(w.machines[0])
 	w.await(time.Minute, "three full copies", func() bool { return w.chainsOf(spare) == 1 && w.planner.whole(s) })
 	w.add("rack4")
@@ -79,7 +79,7 @@ func TestADrainNamesTheSuccessorThatHasNotJoined(t *testing.T) {
 	w.run(5 * time.Second)
 	s := w.planner.shards[0]
 	w.want(w.chainsOf(successor) == 0, "the new node was given the only shard")
-	w.commit(w.planner.Drain(drained.Node))
+	w.commit(w.planner.Commands.Drain(drained.Node))
 	from := w.planner.nodes[drained.Node]
 	from.record.Draining = true
 	w.planner.setHome(s, append(without(s.home, from), w.planner.nodes[successor.Node]))

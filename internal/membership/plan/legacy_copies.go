@@ -9,7 +9,7 @@ import (
 
 // keepUntraced raises an alarm for each copy that comes back from release 0.2.0 to a shard that was not traced. It goes by the
 // folder, since the node may have run on another in between.
-func (p *Planner) keepUntraced(s *shard) {
+func (j *keeper) keepUntraced(s *shard) {
 	for i := range s.folders {
 		f, r := &s.folders[i], s.record
 		if !f.memoless || f.stale() {
@@ -18,11 +18,11 @@ func (p *Planner) keepUntraced(s *shard) {
 		report, _ := s.report(f.of)
 		switch n := f.of; {
 		case n.gone():
-		case p.state.Shard(s.id).Alarmed(n.Node) || report.Erased || traces(r, f):
+		case j.state.Shard(s.id).Alarmed(n.Node) || report.Erased || traces(r, f):
 			f.memoless = false
 		default:
 			const reason = "it last ran under a release that did not record whether the shard has its writes"
-			p.edit(s, func(r *state.ShardRecord) { r.RaiseAlarm(state.Alarm{Peer: n.Peer, Reason: reason, Vague: true}) })
+			j.edit(s, func(r *state.ShardRecord) { r.RaiseAlarm(state.Alarm{Peer: n.Peer, Reason: reason, Vague: true}) })
 		}
 	}
 }

@@ -41,24 +41,24 @@ func TestACopyThatAnOldReleaseLeftOutIsKept(t *testing.T) {
 			dark := w.chain(0)
 			w.kill(dark...)
 			if w.run(time.Minute); destroyed {
-				w.commit(w.planner.DeclareDestroyed(dark[0].Node))
+				w.commit(w.planner.Commands.DeclareDestroyed(dark[0].Node))
 			}
-			w.commit(w.planner.AcceptLoss(0))
+			w.commit(w.planner.Commands.AcceptLoss(0))
 			w.awaitWrites(time.Minute)
 			w.startAll(w.upgradeFrom("", format)...)
 			w.awaitWrites(time.Minute)
 			w.startAll(dark...)
 			w.run(time.Minute)
 			for _, m := range dark {
-				e := w.planner.Explain(0)
+				e := w.planner.Status.Explain(0)
 				w.want(slices.Contains(e.KeptBy, m.Node) && m.copies[0] != nil, "from format %d, %s does not keep its copy: %+v", format, m.Node, e)
-				w.commit(w.planner.Discard(m.Node, nil))
+				w.commit(w.planner.Commands.Discard(m.Node, nil))
 				m.Memos = nil
 			}
 			w.run(time.Minute)
 			w.elect()
 			w.run(time.Minute)
-			w.want(len(w.planner.Explain(0).KeptBy) == 0, "the alarm outlasts a discard")
+			w.want(len(w.planner.Status.Explain(0).KeptBy) == 0, "the alarm outlasts a discard")
 		}
 	}
 }
@@ -68,7 +68,7 @@ func TestALeftOutCopyIsKeptAlthoughItsNodeHasSinceHadAnotherFolder(t *testing.T)
 	dark := w.chain(0)
 	w.kill(dark...)
 	w.run(time.Minute)
-	w.commit(w.planner.AcceptLoss(0))
+	w.commit(w.planner.Commands.AcceptLoss(0))
 	w.awaitWrites(time.Minute)
 	running := w.upgradeFrom("", 2)
 	for _, m := range dark {
@@ -82,7 +82,7 @@ func TestALeftOutCopyIsKeptAlthoughItsNodeHasSinceHadAnotherFolder(t *testing.T)
 	w.startAll(dark...)
 	w.run(time.Minute)
 	for _, m := range dark {
-		w.want(slices.Contains(w.planner.Explain(0).KeptBy, m.Node) && m.copies[0] != nil, "%s does not keep its copy", m.Node)
+		w.want(slices.Contains(w.planner.Status.Explain(0).KeptBy, m.Node) && m.copies[0] != nil, "%s does not keep its copy", m.Node)
 	}
 }
 
@@ -109,14 +109,14 @@ func TestAShardThatHasWaitedForItsDestroyedNodesServesFromThemAfterTheUpgrade(t 
 		w.kill(chain...)
 		w.run(time.Minute)
 		for _, m := range chain {
-			w.commit(w.planner.DeclareDestroyed(m.Node))
+			w.commit(w.planner.Commands.DeclareDestroyed(m.Node))
 		}
 		w.run(time.Minute)
 		w.startAll(w.upgradeFrom("", format)...)
 		w.run(time.Second)
 		w.startAll(chain...)
 		w.run(time.Minute)
-		e := w.planner.Explain(0)
+		e := w.planner.Status.Explain(0)
 		w.want(e.Whole && len(e.KeptBy) == 0, "the shard is not whole: %s", e.Problem)
 	}
 }

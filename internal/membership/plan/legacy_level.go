@@ -17,39 +17,39 @@ import (
 const awayAfter = 10 * time.Second
 
 // BelowLowest returns an error while the cluster is yet to be raised to release.Lowest.
-func (p *Planner) BelowLowest() error {
-	if !p.state.Placed() || p.state.Level() >= release.Lowest {
+func (j *Upgrader) BelowLowest() error {
+	if !j.state.Placed() || j.state.Level() >= release.Lowest {
 		return nil
 	}
-	return fmt.Errorf("the cluster is at level %d, and the service does nothing until all nodes that run have this program: %w", p.state.Level(), release.ErrTooOld)
+	return fmt.Errorf("the cluster is at level %d, and the service does nothing until all nodes that run have this program: %w", j.state.Level(), release.ErrTooOld)
 }
 
 // refuseOldProgram also puts the raise off, so that the members' folders can still go back to that program.
-func (p *Planner) refuseOldProgram(r *cluster.Registration) error {
+func (j *Upgrader) refuseOldProgram(r *cluster.Registration) error {
 	if r.Knows >= release.Lowest {
 		return nil
 	}
-	p.oldProgramAt = p.clock
-	if err := p.checkProgram(r); p.state.Levels().Pinned >= release.Lowest {
+	j.oldProgramAt = j.clock
+	if err := j.checkProgram(r); j.state.Levels().Pinned >= release.Lowest {
 		return err
 	}
 	return fmt.Errorf("the program of node %q knows only level %d, and the members have a later one: %w", r.Node, r.Knows, release.ErrTooOld)
 }
 
 // raiseToLowest takes the two steps of any upgrade. It does not wait for ever for a silent node, whose chains cannot change before the second.
-func (p *Planner) raiseToLowest() *state.Change {
-	l := p.Laggards(release.Lowest)
-	if len(l.Older)+len(l.Unheard) > 0 && p.clock-max(p.ledFrom, p.oldProgramAt) < awayAfter {
+func (j *Upgrader) raiseToLowest() *state.Change {
+	l := j.Laggards(release.Lowest)
+	if len(l.Older)+len(l.Unheard) > 0 && j.clock-max(j.ledFrom, j.oldProgramAt) < awayAfter {
 		return nil
 	}
-	if len(l.Storing) > 0 || !slices.ContainsFunc(p.ring, func(n *node) bool { return n.session > 0 }) {
+	if len(l.Storing) > 0 || !slices.ContainsFunc(j.ring, func(n *node) bool { return n.session > 0 }) {
 		return nil
 	}
-	c := &state.Change{Base: p.synced}
-	if p.state.Levels().Pinned < release.Lowest {
+	c := &state.Change{Base: j.synced}
+	if j.state.Levels().Pinned < release.Lowest {
 		c.RaiseLevels(release.Levels{Pinned: release.Lowest})
 	} else {
-		c.RaiseLevels(p.state.Levels().Join(release.At(release.Lowest)))
+		c.RaiseLevels(j.state.Levels().Join(release.At(release.Lowest)))
 	}
 	return c
 }

@@ -41,7 +41,7 @@ func (w *world) wantLevels(pinned, inForce release.Level) {
 
 func (w *world) wantNoUpgrade(reason string) {
 	w.t.Helper()
-	if _, err := w.planner.Upgrade(3); !strings.Contains(fmt.Sprint(err), reason) {
+	if _, err := w.planner.Upgrader.Upgrade(3); !strings.Contains(fmt.Sprint(err), reason) {
 		w.t.Fatalf("the upgrade gave %v, want %q", err, reason)
 	}
 }
@@ -67,7 +67,7 @@ func TestAnUpgradeWaitsForEveryProgramAndThenForEveryChainsDisks(t *testing.T) {
 
 	slow := w.chain(0)[1]
 	slow.storesNoLevels = true
-	w.commit(w.planner.Upgrade(3))
+	w.commit(w.planner.Upgrader.Upgrade(3))
 	snapshot, _ := json.Marshal(w.state)
 	if pin := w.changes[len(w.changes)-1]; pin.Format != 5 || !strings.HasPrefix(string(snapshot), `{"format":5,`) {
 		t.Fatalf("the pin has format %d, and the snapshot begins with %.20s", pin.Format, snapshot)
@@ -75,13 +75,13 @@ func TestAnUpgradeWaitsForEveryProgramAndThenForEveryChainsDisks(t *testing.T) {
 	w.elect()
 	w.run(5 * time.Second)
 	w.wantLevels(3, 2)
-	if l := w.planner.Laggards(3); !slices.Equal(l.Storing, []cluster.NodeName{slow.Node}) {
+	if l := w.planner.Upgrader.Laggards(3); !slices.Equal(l.Storing, []cluster.NodeName{slow.Node}) {
 		t.Fatalf("the upgrade waits for %+v", l)
 	}
 	slow.storesNoLevels = false
 	w.run(time.Second)
 	w.wantLevels(3, 3)
-	if c, err := w.planner.Upgrade(3); c != nil || err != nil {
+	if c, err := w.planner.Upgrader.Upgrade(3); c != nil || err != nil {
 		t.Fatalf("a second upgrade gave %+v, %v", c, err)
 	}
 }
@@ -93,7 +93,7 @@ func TestANodeThatWasAwayThroughAnUpgradeIsToldWhatToDo(t *testing.T) {
 		w.restartKnowing(3, w.machines[1:]...)
 		w.isolate(away)
 		w.run(5 * time.Second)
-		w.commit(w.planner.Upgrade(3))
+		w.commit(w.planner.Upgrader.Upgrade(3))
 		w.run(time.Second)
 		w.wantLevels(3, 3)
 
@@ -101,11 +101,11 @@ func TestANodeThatWasAwayThroughAnUpgradeIsToldWhatToDo(t *testing.T) {
 			w.start(away)
 		}
 		w.run(20 * time.Second)
-		if info := w.planner.Nodes()[0]; info.Replicas > 0 || info.State != cluster.NodeDown || !strings.Contains(info.Why, replaceProgram) {
+		if info := w.planner.Status.Nodes()[0]; info.Replicas > 0 || info.State != cluster.NodeDown || !strings.Contains(info.Why, replaceProgram) {
 			t.Fatalf("with its old program the node is %+v", info)
 		}
 		w.restartKnowing(3, away)
-		if info := w.planner.Nodes()[0]; info.Replicas == 0 || info.Why != "" {
+		if info := w.planner.Status.Nodes()[0]; info.Replicas == 0 || info.Why != "" {
 			t.Fatalf("with the new program the node is %+v", info)
 		}
 	}
@@ -114,7 +114,7 @@ func TestANodeThatWasAwayThroughAnUpgradeIsToldWhatToDo(t *testing.T) {
 func TestAProgramThatGoesBackBetweenTheCheckAndThePinKeepsTheLevelOutOfForce(t *testing.T) {
 	w := worldKnowing(t, 2, 2, 2, 2)
 	w.restartKnowing(3, w.machines...)
-	pin, err := w.planner.Upgrade(3)
+	pin, err := w.planner.Upgrader.Upgrade(3)
 	back := w.chain(0)[0]
 	w.restartKnowing(2, back)
 	pin.Base = w.state.Version()
@@ -157,7 +157,7 @@ func TestARebuildPinsTheHighestLevelInAnyFolderAndAtLeastTheLowest(t *testing.T)
 			}
 			_ = p.Register(0, r)
 		}
-		c, err := p.Rebuild(Attestation{Nodes: 3}, 1)
+		c, err := p.Rebuilder.Rebuild(Attestation{Nodes: 3}, 1)
 		if err == nil {
 			err = state.Apply(c)
 		}

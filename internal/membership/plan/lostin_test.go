@@ -13,7 +13,7 @@ func TestAHeadIsToldOfAnAcceptedLoss(t *testing.T) {
 	chain := w.chain(0)
 	w.kill(chain...)
 	w.wantWaiting(time.Minute, "is down", chain...)
-	w.commit(w.planner.AcceptLoss(0))
+	w.commit(w.planner.Commands.AcceptLoss(0))
 	w.await(time.Minute, "an open chain", func() bool { return w.config(0).Open })
 	c := w.config(0)
 	w.want(c.Era > 0 && c.LostIn == c.Era, "the era is %d, and that of the loss %d", c.Era, c.LostIn)
@@ -32,9 +32,9 @@ func TestAHeadIsToldOfALossAfterEveryForcedRecoveryAndNoOther(t *testing.T) {
 		w.wantWaiting(time.Minute, "may be only on", late)
 		switch way {
 		case "recover":
-			w.commit(w.planner.RecoverWithout([]string{string(late.Node)}))
+			w.commit(w.planner.Commands.RecoverWithout([]string{string(late.Node)}))
 		case "destroyed":
-			w.commit(w.planner.DeclareDestroyed(late.Node))
+			w.commit(w.planner.Commands.DeclareDestroyed(late.Node))
 		default:
 			w.start(late)
 		}

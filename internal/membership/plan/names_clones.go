@@ -21,7 +21,7 @@ func (n *node) knownClones() []cluster.RunID {
 }
 
 // unmaskClone reports whether r's folder is known to be a copy, and then takes the original's runs off r's list.
-func (p *Planner) unmaskClone(n *node, r *cluster.Registration) bool {
+func (j *Registrar) unmaskClone(n *node, r *cluster.Registration) bool {
 	known := n.knownClones()
 	first := -1
 	for i, run := range r.Runs {
@@ -34,7 +34,7 @@ func (p *Planner) unmaskClone(n *node, r *cluster.Registration) bool {
 	if r.Run != n.Run && slices.Contains(r.Runs, n.Run) && n.presence == cluster.Answering && n.health.Connected() {
 		n.clones = append(slices.Clone(known[max(len(known)+1-maxClones, 0):]), r.Run)
 		r.Runs = []cluster.RunID{r.Run}
-		p.save(n)
+		j.save(n)
 		return true
 	}
 	return first >= 0

@@ -14,7 +14,7 @@ func outlivedByClone(t *testing.T) (w *world, original *machine, clone cluster.R
 	w = newWorld(t, 3, 3, 1, Options{})
 	original = w.machines[0]
 	clone = cloneOf(original, "elsewhere:1")
-	w.planner.Knocked(original.Peer, cluster.Answering)
+	w.planner.Registrar.Knocked(original.Peer, cluster.Answering)
 	w.want(w.planner.Register(w.now, clone) != nil, "a clone has put its original out")
 	w.step()
 	w.kill(original)
@@ -25,7 +25,7 @@ func outlivedByClone(t *testing.T) (w *world, original *machine, clone cluster.R
 
 func TestAKnownCloneLeavesTheNameToItsOriginalsFolder(t *testing.T) {
 	w, original, clone := outlivedByClone(t)
-	w.planner.Knocked(original.Peer, cluster.Ended)
+	w.planner.Registrar.Knocked(original.Peer, cluster.Ended)
 	w.want(w.planner.Register(w.now, clone) != nil, "a folder that is known to be a copy has taken the name")
 	w.start(original)
 	w.awaitWhole(5 * time.Second)
@@ -33,7 +33,7 @@ func TestAKnownCloneLeavesTheNameToItsOriginalsFolder(t *testing.T) {
 
 func TestAKnownCloneOfADestroyedDiskVouchesForNothing(t *testing.T) {
 	w, original, clone := outlivedByClone(t)
-	w.commit(w.planner.DeclareDestroyed(original.Node))
+	w.commit(w.planner.Commands.DeclareDestroyed(original.Node))
 	w.step()
 	for range 2 {
 		w.commit(nil, w.planner.Register(w.now, clone))
@@ -47,7 +47,7 @@ func TestACloneIsToldThatItsOriginalRuns(t *testing.T) {
 	clone := cloneOf(original, "elsewhere:1")
 	clone.Binding = w.state.Binding()
 	for range 2 {
-		w.planner.Knocked(original.Peer, cluster.Answering)
+		w.planner.Registrar.Knocked(original.Peer, cluster.Answering)
 		err := w.planner.Register(w.now, clone)
 		w.want(err != nil && strings.Contains(err.Error(), "has not been seen to end"), "the clone gets the error %v", err)
 	}
@@ -62,6 +62,6 @@ func TestADiscardEndsAClonesAlarmOnceTheMemberIsBack(t *testing.T) {
 		r.RaiseAlarm(state.Alarm{Peer: cluster.Peer{Node: original.Node, Run: original.Run + 100}, Unwanted: true})
 	})
 	w.report(original, cluster.Report{Epoch: w.config(0).Epoch, Holdings: &cluster.Holdings{}})
-	p.noteAlarms(s)
+	p.keeper.noteAlarms(s)
 	w.want(len(s.record.Alarms) == 0 && len(s.record.Config.Discard) == 0, "the alarms are %+v", s.record.Alarms)
 }

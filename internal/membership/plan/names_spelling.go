@@ -8,9 +8,9 @@ import (
 
 // checkRackName refuses a new rack whose name looks like that of a known one. A
 // name that a listed node already has passes, so no cluster is locked out by its past.
-func (p *Planner) checkRackName(r *cluster.Registration) error {
+func (j *Registrar) checkRackName(r *cluster.Registration) error {
 	known := map[string]cluster.NodeName{}
-	for _, n := range p.ring {
+	for _, n := range j.ring {
 		switch {
 		case n.record.Removed && n.session == 0 || n.Run == 0:
 		case n.Rack == r.Rack:

@@ -32,7 +32,7 @@ func TestRecordedSpellingsOfARackBecomeOneEvenForAbsentNodes(t *testing.T) {
 	}
 	w.elect()
 	w.run(5 * time.Second)
-	for _, n := range w.planner.Nodes() {
+	for _, n := range w.planner.Status.Nodes() {
 		if recorded := w.state.Node(n.Name).Rack; recorded != "rack1" || w.planner.nodes[n.Name].Rack != "rack1" {
 			t.Errorf("%s is recorded in %q, and planned in %q", n.Name, recorded, w.planner.nodes[n.Name].Rack)
 		}

@@ -48,7 +48,7 @@ func TestWhenTheNextRunGetsTheName(t *testing.T) {
 			w = newWorld(t, 3, 3, 1, Options{})
 			holder := w.machines[0]
 			fates[c.fate](w, holder)
-			w.planner.Knocked(holder.Peer, c.knock)
+			w.planner.Registrar.Knocked(holder.Peer, c.knock)
 			if err := w.planner.Register(w.now, cloneOf(holder, address)); (err == nil) != want {
 				t.Errorf("the holder %s, the knock shows %d, and a run at %s gets the error %v", c.fate, c.knock, address, err)
 			}
@@ -77,7 +77,7 @@ func TestRunsThatHaveTheOnlyCopiesTakeTheirNamesBack(t *testing.T) {
 	}
 	original := w.machines[0].Registration
 	_ = w.planner.Register(w.now, original)
-	w.want(strings.Contains(w.planner.whyContested(w.planner.node(original.Node)), original.Address), "the status does not name the run that waits")
+	w.want(strings.Contains(w.planner.Status.whyContested(w.planner.node(original.Node)), original.Address), "the status does not name the run that waits")
 	w.commit(nil, w.planner.Register(w.now, original))
 }
 
@@ -104,7 +104,7 @@ func TestAFolderThatNoReleaseWithRemovalsHasUsedMustBeTheNodesOwn(t *testing.T) 
 		w.elect()
 		w.run(3 * time.Second)
 		if c.destroyed {
-			w.commit(w.planner.DeclareDestroyed(m.Node))
+			w.commit(w.planner.Commands.DeclareDestroyed(m.Node))
 			w.step()
 		}
 		if err := w.planner.Register(w.now, old); (err == nil) != c.admitted {
@@ -124,7 +124,7 @@ func TestARebuildStartsFromTheOriginalAndNotFromItsClone(t *testing.T) {
 		for _, r := range []cluster.Registration{other, original.Registration, other} {
 			_ = p.Register(0, r)
 		}
-		if c, err := p.Rebuild(Attestation{Nodes: 1}, 1); err != nil || c.Nodes[0].Run != original.Run {
+		if c, err := p.Rebuilder.Rebuild(Attestation{Nodes: 1}, 1); err != nil || c.Nodes[0].Run != original.Run {
 			t.Errorf("the rebuild takes the folder at %s, or fails: %v", other.Address, err)
 		}
 	}

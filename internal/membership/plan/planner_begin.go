@@ -18,7 +18,7 @@ func (p *Planner) firstChange() *state.Change {
 
 // Restarted is Begin for a service whose members have all been stopped, and so may be on older folders.
 func (p *Planner) Restarted() *state.Change {
-	if p.sync(); p.behind != "" {
+	if p.sync(); p.Rebuilder.behind != "" {
 		return nil
 	}
 	for _, s := range p.shards {

@@ -28,34 +28,34 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 	if r.Node == "" || r.Run == 0 {
 		return errors.New("a node must register with a name and a run ID")
 	}
-	if err := p.refuseOldProgram(&r); err != nil {
+	if err := p.Upgrader.refuseOldProgram(&r); err != nil {
 		return err
 	}
-	if err := p.admit(&r); err != nil {
+	if err := p.Rebuilder.admit(&r); err != nil {
 		return err
 	}
-	if err := p.checkProgram(&r); err != nil {
+	if err := p.Upgrader.checkProgram(&r); err != nil {
 		return err
 	}
-	if err := p.checkRackName(&r); err != nil {
+	if err := p.Registrar.checkRackName(&r); err != nil {
 		return err
 	}
 	n := p.node(r.Node)
-	if err := p.checkClaim(n, &r); err != nil {
+	if err := p.Registrar.checkClaim(n, &r); err != nil {
 		return err
 	}
-	if err := p.checkFolderLevel(&r); err != nil {
+	if err := p.Upgrader.checkFolderLevel(&r); err != nil {
 		return err
 	}
 	if n.Run == 0 {
-		p.arrivalAt = p.now
+		p.placer.arrivalAt = p.now
 	}
 	p.heard(n)
-	p.noteMemos(n, r.Memos)
+	p.recoverer.noteMemos(n, r.Memos)
 	n.Registration, n.Memos = r, nil
 	n.session++
 	n.listedCopies, n.presence = false, cluster.OutOfReach
-	p.noteFolder(n, r.Memos)
+	p.keeper.noteFolder(n, r.Memos)
 	p.restart.reviewed = false
 	p.detector.Register(n.health, n.Run, n.Rack)
 	p.enrol(n)
@@ -78,16 +78,16 @@ func (p *Planner) Heartbeat(now time.Duration, peer cluster.Peer, h cluster.Heal
 	if n == nil {
 		return fmt.Errorf("run %q is not registered", peer)
 	}
-	if err := p.Halted(); err != nil {
+	if err := p.Rebuilder.Halted(); err != nil {
 		return err
 	}
-	if err := p.checkProgram(&n.Registration); err != nil {
+	if err := p.Upgrader.checkProgram(&n.Registration); err != nil {
 		return err
 	}
 	n.Levels = n.Levels.Join(h.Levels)
 	if !n.listedCopies {
 		n.listedCopies = true
-		for _, s := range p.alarmedShards(n) {
+		for _, s := range p.keeper.alarmedShards(n) {
 			p.touch(s)
 		}
 	}

@@ -49,7 +49,7 @@ func storm(t testing.TB, seed int) *world {
 				m.wipe()
 			}
 		case 9:
-			if c, err := w.planner.Drain(m.Node); err == nil && random.IntN(3) == 0 {
+			if c, err := w.planner.Commands.Drain(m.Node); err == nil && random.IntN(3) == 0 {
 				w.commit(c, nil)
 			}
 		default:
@@ -89,7 +89,7 @@ func TestRandomFaults(t *testing.T) {
 			w := storm(t, seed)
 			for i := range w.committed {
 				id := cluster.ShardID(i)
-				e, record := w.planner.Explain(id), w.state.Shard(id)
+				e, record := w.planner.Status.Explain(id), w.state.Shard(id)
 				w.want(e.Whole && e.Problem == "" && len(record.Former)+len(record.Config.Drop) == 0, "shard %d: %+v, %+v", id, e, record)
 				for _, m := range w.machines {
 					w.want(m.copies[id] == nil || slices.Contains(w.chain(id), m), "%s still has a copy of shard %d", m.Node, id)

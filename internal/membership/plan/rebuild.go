@@ -13,6 +13,20 @@ import (
 	"example.com/catena/internal/membership/state"
 )
 
+// Rebuilder halts a service that is older than the nodes' folders, and builds a new state from those.
+type Rebuilder struct {
+	*view
+
+	// behind, if not empty, says how a node has shown that the state is out of date.
+	behind string
+	// callers are the nodes that wait for a rebuild, sorted by name.
+	callers []caller
+	// forked has the shards that they have shown to be on a history of their own.
+	forked map[cluster.ShardID]bool
+	// removals has the newest that any caller of each cluster has shown.
+	removals map[cluster.ID]cluster.Removals
+}
+
 // caller is a node that has been turned away until the service is rebuilt.
 type caller struct {
 	*cluster.Registration
@@ -31,20 +45,20 @@ func (c caller) epochs() cluster.Epoch {
 	return highest - first
 }
 
-func (p *Planner) noteCaller(r *cluster.Registration) {
+func (j *Rebuilder) noteCaller(r *cluster.Registration) {
 	if r.Binding.Cluster == "" {
 		return
 	}
-	if r.Removals.Version > p.removals[r.Binding.Cluster].Version {
-		p.removals[r.Binding.Cluster] = r.Removals
+	if r.Removals.Version > j.removals[r.Binding.Cluster].Version {
+		j.removals[r.Binding.Cluster] = r.Removals
 	}
-	c := caller{r, p.now}
-	switch i, found := findCaller(p.calling(), r.Node); {
-	case p.removed(c) || found && p.callers[i].outranks(c):
+	c := caller{r, j.now}
+	switch i, found := findCaller(j.calling(), r.Node); {
+	case j.removed(c) || found && j.callers[i].outranks(c):
 	case found:
-		p.callers[i] = c
+		j.callers[i] = c
 	default:
-		p.callers = slices.Insert(p.callers, i, c)
+		j.callers = slices.Insert(j.callers, i, c)
 	}
 }
 
@@ -55,8 +69,8 @@ func (c caller) outranks(other caller) bool {
 }
 
 // removed reports whether any caller has known that c's folder was removed, and none has known better.
-func (p *Planner) removed(c caller) bool {
-	return c.Continues(p.removals[c.Binding.Cluster].Runs[c.Node])
+func (j *Rebuilder) removed(c caller) bool {
+	return c.Continues(j.removals[c.Binding.Cluster].Runs[c.Node])
 }
 
 func findCaller(callers []caller, name cluster.NodeName) (int, bool) {
@@ -64,9 +78,9 @@ func findCaller(callers []caller, name cluster.NodeName) (int, bool) {
 }
 
 // calling returns the callers that are still trying, apart from those that were removed.
-func (p *Planner) calling() []caller {
-	p.callers = slices.DeleteFunc(p.callers, func(c caller) bool { return p.now-c.heardAt > 2*p.options.Patience || p.removed(c) })
-	return p.callers
+func (j *Rebuilder) calling() []caller {
+	j.callers = slices.DeleteFunc(j.callers, func(c caller) bool { return j.now-c.heardAt > 2*j.options.Patience || j.removed(c) })
+	return j.callers
 }
 
 // RebuildNeed says why the service must be rebuilt, and what that would start from.
@@ -79,13 +93,13 @@ type RebuildNeed struct {
 }
 
 // NeedsRebuild returns nil if no node knows more than the service.
-func (p *Planner) NeedsRebuild() *RebuildNeed {
-	callers := p.calling()
-	if p.behind == "" && len(callers) == 0 {
+func (j *Rebuilder) NeedsRebuild() *RebuildNeed {
+	callers := j.calling()
+	if j.behind == "" && len(callers) == 0 {
 		return nil
 	}
-	need := &RebuildNeed{Reason: "it is older than the nodes' folders: " + p.behind, Closed: p.state.Forked()}
-	if p.behind == "" {
+	need := &RebuildNeed{Reason: "it is older than the nodes' folders: " + j.behind, Closed: j.state.Forked()}
+	if j.behind == "" {
 		need.Reason = fmt.Sprintf("it began with empty folders, and nodes of cluster %s are asking for it", callers[0].Binding.Cluster)
 	}
 	if len(need.Closed) > 0 {
@@ -94,7 +108,7 @@ func (p *Planner) NeedsRebuild() *RebuildNeed {
 	for _, c := range callers {
 		need.Reported = append(need.Reported, c.Node)
 	}
-	for _, memos := range p.memosByShard(callers) {
+	for _, memos := range j.memosByShard(callers) {
 		for _, m := range newestChain(memos).Members {
 			if _, reported := findCaller(callers, m.Node); !reported {
 				need.Absent = append(need.Absent, m.Node)
@@ -117,8 +131,8 @@ type Attestation struct {
 // Rebuild replaces the whole state with one that is made from the callers' memos.
 // It begins a new generation, in which every shard is sealed and then recovered.
 // The id must be random. Once the change is applied, the State needs a new Planner.
-func (p *Planner) Rebuild(a Attestation, id uint32) (*state.Change, error) {
-	need, callers := p.NeedsRebuild(), p.calling()
+func (j *Rebuilder) Rebuild(a Attestation, id uint32) (*state.Change, error) {
+	need, callers := j.NeedsRebuild(), j.calling()
 	switch {
 	case need == nil:
 		return nil, errors.New("no node asks for a rebuild. If the service is in order, there is nothing to do. " +
@@ -127,18 +141,18 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*state.Change, error) {
 		return nil, errors.New("no node has reported yet: start the nodes")
 	}
 	// Only a cluster's first start says whether it awaits a restore, and the members' flags may have changed since.
-	settings := p.settings
+	settings := j.settings
 	settings.AwaitRestore = slices.ContainsFunc(callers, func(c caller) bool { return c.Binding.Settings.AwaitRestore })
 	if err := cmp.Or(checkCallers(callers, settings, len(a.Stopped) > 0), a.check(need)); err != nil {
 		return nil, err
 	}
-	binding := cluster.Binding{Cluster: callers[0].Binding.Cluster, Settings: settings, Generation: p.state.Binding().Generation + 1, Rebuild: id}
-	change := &state.Change{Format: state.Format, Base: p.state.Version(), Rebuild: &binding}
+	binding := cluster.Binding{Cluster: callers[0].Binding.Cluster, Settings: settings, Generation: j.state.Binding().Generation + 1, Rebuild: id}
+	change := &state.Change{Format: state.Format, Base: j.state.Version(), Rebuild: &binding}
 	// Every shard is recovered anew, by nodes that have stored this level.
 	change.RaiseLevels(release.At(release.Lowest))
 	for _, c := range callers {
 		binding.Generation = max(binding.Generation, c.Binding.Generation.After(c.epochs()))
-		change.RaiseLevels(c.Levels.Join(p.state.Levels()))
+		change.RaiseLevels(c.Levels.Join(j.state.Levels()))
 		change.Nodes = append(change.Nodes, &state.NodeRecord{Node: mapNode(c.Registration), PID: c.PID, Dir: c.Dir, Release: c.Release})
 	}
 	absent := slices.Concat(a.Stopped, a.Destroyed)
@@ -148,13 +162,13 @@ func (p *Planner) Rebuild(a Attestation, id uint32) (*state.Change, error) {
 			Node: cluster.Node{Name: name, State: cluster.NodeDown}, MayBeRack: hadRule, Destroyed: slices.Contains(a.Destroyed, name),
 		})
 	}
-	change.Nodes = withRemovals(change.Nodes, p.removals[binding.Cluster].Runs)
-	memos, count := p.memosByShard(callers), p.countShown(callers)
+	change.Nodes = withRemovals(change.Nodes, j.removals[binding.Cluster].Runs)
+	memos, count := j.memosByShard(callers), j.countShown(callers)
 	for id := range cluster.ShardID(len(memos)) {
-		if err := p.checkNumbers(id, memos[id]); err != nil {
+		if err := j.checkNumbers(id, memos[id]); err != nil {
 			return nil, err
 		}
-		r := p.rebuiltShard(memos[id], absent, callers[int(id)%len(callers)].Node)
+		r := j.rebuiltShard(memos[id], absent, callers[int(id)%len(callers)].Node)
 		r.Config.Shard, r.Config.Epoch, r.Config.Count = id, binding.FirstEpoch(), count
 		// The service has forgotten which shards were in doubt.
 		doubtRanges(r)
@@ -261,8 +275,8 @@ func joinNames(names []cluster.NodeName) string {
 }
 
 // memosByShard leaves out shards that the members were not started with. Those make Rebuild refuse.
-func (p *Planner) memosByShard(callers []caller) [][]memo {
-	memos := make([][]memo, max(p.settings.Shards, p.countShown(callers)))
+func (j *Rebuilder) memosByShard(callers []caller) [][]memo {
+	memos := make([][]memo, max(j.settings.Shards, j.countShown(callers)))
 	for _, c := range callers {
 		for _, m := range c.Memos {
 			if int(m.Shard) < len(memos) {
@@ -276,7 +290,7 @@ func (p *Planner) memosByShard(callers []caller) [][]memo {
 // rebuiltShard returns a seal that asks everyone who may have the newest writes: the
 // newest chain, all that have a copy, and all that are absent. A shard that
 // nobody knows of is given to the fallback, where it can only start empty.
-func (p *Planner) rebuiltShard(memos []memo, absent []cluster.NodeName, fallback cluster.NodeName) *state.ShardRecord {
+func (j *Rebuilder) rebuiltShard(memos []memo, absent []cluster.NodeName, fallback cluster.NodeName) *state.ShardRecord {
 	chain := newestChain(memos)
 	asked := slices.Clone(chain.Members)
 	ask := func(name cluster.NodeName) {
@@ -294,7 +308,7 @@ func (p *Planner) rebuiltShard(memos []memo, absent []cluster.NodeName, fallback
 	}
 	r := &state.ShardRecord{Unsure: true, Rebuilt: true}
 	noteChain(r, chain)
-	for _, m := range asked[:min(len(asked), p.settings.Replicas)] {
+	for _, m := range asked[:min(len(asked), j.settings.Replicas)] {
 		r.Home = append(r.Home, m.Node)
 	}
 	for _, name := range absent {
@@ -306,11 +320,11 @@ func (p *Planner) rebuiltShard(memos []memo, absent []cluster.NodeName, fallback
 }
 
 // countShown returns the highest Config.Count that the service or a caller knows of.
-func (p *Planner) countShown(callers []caller) int {
-	count := p.state.Shard(0).Config.Count
+func (j *Rebuilder) countShown(callers []caller) int {
+	count := j.state.Shard(0).Config.Count
 	for _, c := range callers {
 		count = max(count, c.Count)
-		if len(c.Recalled) > p.settings.Shards && c.Binding.Settings.Shards == p.settings.Shards {
+		if len(c.Recalled) > j.settings.Shards && c.Binding.Settings.Shards == j.settings.Shards {
 			count = max(count, len(c.Recalled))
 		}
 		for _, m := range c.Memos {
@@ -322,8 +336,8 @@ func (p *Planner) countShown(callers []caller) int {
 
 // checkNumbers refuses a rebuild from copies that took part in two chains of one number, as an older copy of the service
 // may have ordered. A position then names two entries, and no recovery could tell the histories apart.
-func (p *Planner) checkNumbers(id cluster.ShardID, memos []memo) error {
-	ours := p.state.Past(id)
+func (j *Rebuilder) checkNumbers(id cluster.ShardID, memos []memo) error {
+	ours := j.state.Past(id)
 	for _, m := range memos {
 		if !m.Held || m.Epoch == 0 || m.Taken != m.Epoch {
 			continue

@@ -18,25 +18,25 @@ var ErrRemoved = errors.New("was removed from the cluster: it can join again onl
 
 // admit decides whether r is a node of this service's cluster and generation. It
 // keeps the registrations of the nodes that a rebuild would start from.
-func (p *Planner) admit(r *cluster.Registration) error {
-	ours, theirs := p.state.Binding(), r.Binding
-	if theirs.Cluster == ours.Cluster && p.behind == "" {
-		p.behind = surpassedBy(p.state, r)
+func (j *Rebuilder) admit(r *cluster.Registration) error {
+	ours, theirs := j.state.Binding(), r.Binding
+	if theirs.Cluster == ours.Cluster && j.behind == "" {
+		j.behind = surpassedBy(j.state, r)
 	}
 	foreign := theirs.Cluster != "" && theirs.Cluster != ours.Cluster
-	record := cmp.Or(p.state.Node(r.Node), &state.NodeRecord{})
+	record := cmp.Or(j.state.Node(r.Node), &state.NodeRecord{})
 	switch {
 	case r.Removed:
 		// In a rebuild it would be counted for a node that is missing.
 		return fmt.Errorf("node %q %w", r.Node, ErrRemoved)
-	case foreign && p.state.Placed():
+	case foreign && j.state.Placed():
 		return fmt.Errorf("this is cluster %q, not %q", ours.Cluster, theirs.Cluster)
 	case foreign:
-		p.noteCaller(r)
+		j.noteCaller(r)
 		return fmt.Errorf("the membership service began with empty folders, and knows nothing of cluster %q until an operator runs `catena rebuild-membership`", theirs.Cluster)
-	case p.behind != "":
-		p.noteCaller(r)
-		return p.refuseBehind(r)
+	case j.behind != "":
+		j.noteCaller(r)
+		return j.refuseBehind(r)
 	case theirs.Cluster != "" && theirs.Generation < ours.Generation:
 		// Its memos are final only once it refuses the orders of the earlier service.
 		return fmt.Errorf("the node has not stored generation %d yet", ours.Generation)
@@ -83,10 +83,10 @@ func surpassedBy(s *state.State, r *cluster.Registration) string {
 // halt returns the change that records the service as behind, and its forks, unless that has been
 // made. Only a true leader can commit it, so one that has merely been deposed, and
 // is behind for that reason, does no harm.
-func (p *Planner) halt() *state.Change {
-	c := &state.Change{Format: state.Format, Base: p.state.Version(), Forked: p.dueForks()}
-	if !p.state.Behind() {
-		c.Behind = p.behind
+func (j *Rebuilder) halt() *state.Change {
+	c := &state.Change{Format: state.Format, Base: j.state.Version(), Forked: j.dueForks()}
+	if !j.state.Behind() {
+		c.Behind = j.behind
 	} else if c.Forked == nil {
 		return nil
 	}
@@ -94,8 +94,8 @@ func (p *Planner) halt() *state.Change {
 }
 
 // Halted returns ErrBehind if the service orders nothing.
-func (p *Planner) Halted() error {
-	if p.behind != "" {
+func (j *Rebuilder) Halted() error {
+	if j.behind != "" {
 		return state.ErrBehind
 	}
 	return nil

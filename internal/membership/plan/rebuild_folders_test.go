@@ -32,7 +32,7 @@ func (w *world) loseService() {
 func (w *world) rebuild(a Attestation) {
 	w.t.Helper()
 	w.run(time.Second)
-	change, err := w.planner.Rebuild(a, uint32(w.lastRun))
+	change, err := w.planner.Rebuilder.Rebuild(a, uint32(w.lastRun))
 	w.want(err == nil && w.state.Apply(change) == nil, "the rebuild fails: %v", err)
 	for _, m := range w.machines {
 		m.Binding, m.Origins = w.state.Binding(), m.Origins.After(m.Binding, w.state.Binding())
@@ -46,16 +46,16 @@ func TestARebuildDoesNotCountANodeThatWasOffAtItsRemoval(t *testing.T) {
 	removed, missing := spares[0], spares[1]
 	w.kill(removed)
 	w.run(time.Minute)
-	w.commit(w.planner.Remove(removed.Node))
+	w.commit(w.planner.Commands.Remove(removed.Node))
 	w.kill(missing)
 	w.loseService()
 	w.run(time.Second)
-	_, err := w.planner.Rebuild(Attestation{Nodes: 4}, 7)
+	_, err := w.planner.Rebuilder.Rebuild(Attestation{Nodes: 4}, 7)
 	w.want(err != nil && strings.Contains(err.Error(), "only 3 of the 4 nodes"), "without the removed node, the error is %v", err)
 
 	w.start(removed)
 	w.run(time.Second)
-	_, err = w.planner.Rebuild(Attestation{Nodes: 4}, 7)
+	_, err = w.planner.Rebuilder.Rebuild(Attestation{Nodes: 4}, 7)
 	w.want(err != nil && strings.Contains(err.Error(), "only 3 of the 4 nodes"), "with the removed node, the error is %v", err)
 
 	w.start(missing)
@@ -74,7 +74,7 @@ func TestARebuildCountsANewFolderUnderTheNameOfARemovedNode(t *testing.T) {
 		witness.Removals = cluster.Removals{Version: 5, Runs: cluster.RemovedRuns{"b": {c.lastRun}}}
 		namesake.Removals.Version = c.own
 		_, _ = p.Register(0, witness), p.Register(0, namesake)
-		change, err := p.Rebuild(Attestation{Nodes: 2}, 7)
+		change, err := p.Rebuilder.Rebuild(Attestation{Nodes: 2}, 7)
 		if err != nil || len(change.Nodes) != 2 {
 			t.Errorf("if %s, the rebuild gives %+v and %v", name, change, err)
 		}
@@ -100,7 +100,7 @@ func TestAScarredLogNeedsNoOperatorAfterARebuild(t *testing.T) {
 	}
 	for _, scarred := range []bool{false, true} {
 		w := rebuilt(scarred)
-		w.want(w.planner.Explain(0).Available, "with a scar (%v), the shard waits: %s", scarred, w.planner.Explain(0).Problem)
+		w.want(w.planner.Status.Explain(0).Available, "with a scar (%v), the shard waits: %s", scarred, w.planner.Status.Explain(0).Problem)
 	}
 }
 
@@ -119,7 +119,7 @@ func TestAJoinerWithAnOlderScarShowsThatItsChainNeverOpened(t *testing.T) {
 	w.startAll(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == destroyed })...)
 	w.rebuild(Attestation{Nodes: 6, Destroyed: []cluster.NodeName{destroyed.Node}})
 	w.run(time.Minute)
-	w.want(w.planner.Explain(0).Available, "the shard waits: %s", w.planner.Explain(0).Problem)
+	w.want(w.planner.Status.Explain(0).Available, "the shard waits: %s", w.planner.Status.Explain(0).Problem)
 }
 
 // The folders have no memos, and only the scarred one has a later epoch. A write in it shows that it opened, and so that the hole was committed.
@@ -139,7 +139,7 @@ func TestWithoutMemosAScarredLogIsWaitedForOnlyIfItsLaterEpochHasAWrite(t *testi
 		}
 		w.rebuild(Attestation{Nodes: 3})
 		w.run(time.Minute)
-		e := w.planner.Explain(0)
+		e := w.planner.Status.Explain(0)
 		w.want(e.Available == (writes == 0), "with %d writes in the later epoch: %+v", writes, e)
 	}
 }
@@ -156,7 +156,7 @@ func TestAfterARebuildAGapBeforeTheWritesOfAMemberWithItsDiskIsALoss(t *testing.
 	}
 	w.rebuild(Attestation{Nodes: 3})
 	w.run(time.Minute)
-	e := w.planner.Explain(0)
+	e := w.planner.Status.Explain(0)
 	w.want(!e.Available && strings.Contains(e.Problem, "accept-loss"), "the shard does not wait for an operator: %+v", e)
 }
 
@@ -220,7 +220,7 @@ func TestANodeThatARebuildRecordsAsDestroyedCanBeDeclaredSoAtOnce(t *testing.T) 
 	w.kill(lost)
 	w.loseService()
 	w.rebuild(Attestation{Nodes: 3, Destroyed: []cluster.NodeName{lost.Node}})
-	w.commit(w.planner.DeclareDestroyed(lost.Node))
+	w.commit(w.planner.Commands.DeclareDestroyed(lost.Node))
 }
 
 func TestARemovedFolderStaysOutOnceItsNameIsUsedAgain(t *testing.T) {
@@ -230,7 +230,7 @@ func TestARemovedFolderStaysOutOnceItsNameIsUsedAgain(t *testing.T) {
 	for range 2 {
 		w.kill(m)
 		w.run(time.Minute)
-		w.commit(w.planner.Remove(m.Node))
+		w.commit(w.planner.Commands.Remove(m.Node))
 		old := m.Registration
 		old.Run, old.Binding = old.Run+1000, w.state.Binding()
 		old.Runs = append(slices.Clip(old.Runs), old.Run)
@@ -254,13 +254,13 @@ func TestARemovedFolderStaysOutOnceItsNameIsUsedAgain(t *testing.T) {
 	w.loseService()
 	w.run(time.Second)
 	_ = w.planner.Register(w.now, removed[0])
-	_, err := w.planner.Rebuild(Attestation{Nodes: 4}, 7)
+	_, err := w.planner.Rebuilder.Rebuild(Attestation{Nodes: 4}, 7)
 	w.want(err != nil && strings.Contains(err.Error(), "only 3 of the 4 nodes"), "with a removed folder for its namesake, the error is %v", err)
 	// A removed folder that keeps calling must not keep its namesake from being counted.
 	w.start(m)
 	w.run(time.Second)
 	_ = w.planner.Register(w.now, removed[1])
-	w.want(slices.Contains(w.planner.NeedsRebuild().Reported, m.Node), "the namesake has not reported")
+	w.want(slices.Contains(w.planner.Rebuilder.NeedsRebuild().Reported, m.Node), "the namesake has not reported")
 	w.rebuild(Attestation{Nodes: 4})
 	for i := range removed {
 		removed[i].Binding = w.state.Binding()
@@ -278,9 +278,9 @@ func TestANodeThatWasRemovedUnseenStaysOut(t *testing.T) {
 	w.loseService()
 	w.rebuild(Attestation{Nodes: 4, Stopped: []cluster.NodeName{m.Node}})
 	w.run(time.Minute)
-	w.commit(w.planner.DeclareDestroyed(m.Node))
+	w.commit(w.planner.Commands.DeclareDestroyed(m.Node))
 	w.run(time.Minute)
-	w.commit(w.planner.Remove(m.Node))
+	w.commit(w.planner.Commands.Remove(m.Node))
 	removed := m.Registration
 	wantRefused := func(when string) {
 		removed.Binding = w.state.Binding()
@@ -291,7 +291,7 @@ func TestANodeThatWasRemovedUnseenStaysOut(t *testing.T) {
 		w.loseService()
 		w.run(time.Second)
 		_ = w.planner.Register(w.now, removed)
-		w.want(len(w.planner.NeedsRebuild().Reported) == want, "%v are counted, not %d nodes", w.planner.NeedsRebuild().Reported, want)
+		w.want(len(w.planner.Rebuilder.NeedsRebuild().Reported) == want, "%v are counted, not %d nodes", w.planner.Rebuilder.NeedsRebuild().Reported, want)
 		w.rebuild(Attestation{Nodes: want})
 		w.run(time.Minute)
 	}

@@ -33,18 +33,18 @@ func resumedWithout(r *state.ShardRecord, missed cluster.MapVersion) bool {
 }
 
 // refuseBehind returns the refusal of a halted service.
-func (p *Planner) refuseBehind(r *cluster.Registration) error {
-	if surpassedBy(p.state, r) != "" {
+func (j *Rebuilder) refuseBehind(r *cluster.Registration) error {
+	if surpassedBy(j.state, r) != "" {
 		// A run that this leader or an earlier one has admitted is of this history, whatever map a peer has given it since.
-		followed := p.registered(r.Peer) != nil || r.Firsthand != nil && disowns(p.state, r.Firsthand) == ""
-		if p.noteForks(r); !followed {
+		followed := j.registered(r.Peer) != nil || r.Firsthand != nil && disowns(j.state, r.Firsthand) == ""
+		if j.noteForks(r); !followed {
 			return state.ErrBehind
 		}
 	}
 	// Only what has committed counts, since this leader may merely have been deposed.
 	var fork Fork
 	for _, m := range r.Memos {
-		if _, forked := slices.BinarySearch(p.state.Forked(), m.Shard); forked {
+		if _, forked := slices.BinarySearch(j.state.Forked(), m.Shard); forked {
 			fork.Shards = append(fork.Shards, m.Shard)
 		}
 	}
@@ -55,43 +55,43 @@ func (p *Planner) refuseBehind(r *cluster.Registration) error {
 }
 
 // noteForks finds the shards that were resumed without a node that knows better, and whose keys may be elsewhere in its history.
-func (p *Planner) noteForks(r *cluster.Registration) {
+func (j *Rebuilder) noteForks(r *cluster.Registration) {
 	if r.Since > 0 && r.Recalled == nil {
 		// Its next registration has its map.
 		return
 	}
-	missed := missedBy(p.state, r.Node)
+	missed := missedBy(j.state, r.Node)
 	if missed == 0 {
 		return
 	}
 	suspect := func(id cluster.ShardID) {
-		if record := p.state.Shard(id); record != nil && resumedWithout(record, missed) && !sharedWith(p.state, r.Firsthand, record) {
-			p.forked[id] = true
+		if record := j.state.Shard(id); record != nil && resumedWithout(record, missed) && !sharedWith(j.state, r.Firsthand, record) {
+			j.forked[id] = true
 		}
 	}
-	rangesMove := p.countShown([]caller{{Registration: r}}) > 0
-	for id := range cluster.ShardID(p.state.ShardCount()) {
-		if rangesMove || neverOpened(p.state, id, r.Firsthand.Of(id)) {
+	rangesMove := j.countShown([]caller{{Registration: r}}) > 0
+	for id := range cluster.ShardID(j.state.ShardCount()) {
+		if rangesMove || neverOpened(j.state, id, r.Firsthand.Of(id)) {
 			suspect(id)
 		}
 	}
 	for _, m := range r.Memos {
-		if record := p.state.Shard(m.Shard); record != nil && (m.Highest > record.Config.Epoch || p.state.Past(m.Shard).Contradicted(m) != 0) {
+		if record := j.state.Shard(m.Shard); record != nil && (m.Highest > record.Config.Epoch || j.state.Past(m.Shard).Contradicted(m) != 0) {
 			suspect(m.Shard)
 		}
 	}
 }
 
 // dueForks returns all forked shards, or nil if the state has them.
-func (p *Planner) dueForks() (all []cluster.ShardID) {
-	for _, id := range p.state.Forked() {
-		p.forked[id] = true
+func (j *Rebuilder) dueForks() (all []cluster.ShardID) {
+	for _, id := range j.state.Forked() {
+		j.forked[id] = true
 	}
-	if len(p.forked) == len(p.state.Forked()) {
+	if len(j.forked) == len(j.state.Forked()) {
 		return nil
 	}
-	for id := range cluster.ShardID(p.state.ShardCount()) {
-		if p.forked[id] {
+	for id := range cluster.ShardID(j.state.ShardCount()) {
+		if j.forked[id] {
 			all = append(all, id)
 		}
 	}

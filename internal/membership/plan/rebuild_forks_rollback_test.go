@@ -63,7 +63,7 @@ func TestARebuildDoesNotChooseTheChainThatTheHaltHasClosed(t *testing.T) {
 	}
 	w.run(time.Second)
 	for _, m := range old {
-		w.commit(w.planner.Drain(m.Node))
+		w.commit(w.planner.Commands.Drain(m.Node))
 		w.await(time.Minute, "the node is drained", func() bool { return w.places(m) == 0 })
 	}
 	w.awaitWhole(time.Minute)
@@ -82,7 +82,7 @@ func TestARebuildDoesNotChooseTheChainThatTheHaltHasClosed(t *testing.T) {
 	for _, m := range w.machines {
 		w.want(w.closes(m) == slices.Contains(old, m), "the halt is wrong about the chain of %s", m.Node)
 	}
-	change, err := w.planner.Rebuild(Attestation{Nodes: 6}, 7)
+	change, err := w.planner.Rebuilder.Rebuild(Attestation{Nodes: 6}, 7)
 	w.want(err == nil && w.state.Apply(change) == nil, "the rebuild fails: %v", err)
 	for _, m := range w.machines {
 		m.Binding, m.Origins = w.state.Binding(), m.Origins.After(m.Binding, w.state.Binding())

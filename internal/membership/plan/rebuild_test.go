@@ -64,7 +64,7 @@ func TestRebuildRefusals(t *testing.T) {
 		for _, r := range c.callers {
 			_ = p.Register(0, r)
 		}
-		if _, err := p.Rebuild(c.Attestation, 1); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := p.Rebuilder.Rebuild(c.Attestation, 1); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got the error %v, want one with %q", err, want)
 		}
 	}
@@ -73,7 +73,7 @@ func TestRebuildRefusals(t *testing.T) {
 func TestARebuildNeedsNoProofOfTheNumberOfShardsIfNoCopyIsLeft(t *testing.T) {
 	p := NewPlanner(state.NewState("new", cluster.Settings{Shards: 2, Replicas: 3, MinCopies: 2}), Options{}, 0)
 	_ = p.Register(0, survivor("a", cluster.Binding{Cluster: "old"}, 0))
-	if _, err := p.Rebuild(Attestation{Nodes: 2, Destroyed: []cluster.NodeName{"b"}}, 7); err != nil {
+	if _, err := p.Rebuilder.Rebuild(Attestation{Nodes: 2, Destroyed: []cluster.NodeName{"b"}}, 7); err != nil {
 		t.Error(err)
 	}
 }
@@ -89,7 +89,7 @@ func TestFoldersWithoutSettingsOrTheLastShardCanRebuild(t *testing.T) {
 			r := survivor("a", cluster.Binding{Cluster: "old"}, 3)
 			r.ShardCounts = c.counts
 			_ = p.Register(0, r)
-			if _, err := p.Rebuild(Attestation{Nodes: 3, Destroyed: []cluster.NodeName{"b", "c"}}, 7); (err == nil) != slices.Contains(c.works, shards) {
+			if _, err := p.Rebuilder.Rebuild(Attestation{Nodes: 3, Destroyed: []cluster.NodeName{"b", "c"}}, 7); (err == nil) != slices.Contains(c.works, shards) {
 				t.Errorf("with keys that allow %v, --shards %d gives the error %v", c.counts, shards, err)
 			}
 		}
@@ -110,8 +110,8 @@ func TestANodeThatWasRemovedAfterARebuildCannotBringItsCopiesBack(t *testing.T) 
 	p := NewPlanner(current, Options{}, 0)
 	commit := func(c *state.Change, err error) { p = leaderAfter(t, current, c, err) }
 	_ = p.Register(0, survivor("a", cluster.Binding{Cluster: "old"}, 2))
-	commit(p.Rebuild(Attestation{Nodes: 2, Destroyed: []cluster.NodeName{"b"}}, 7))
-	commit(p.Remove("b"))
+	commit(p.Rebuilder.Rebuild(Attestation{Nodes: 2, Destroyed: []cluster.NodeName{"b"}}, 7))
+	commit(p.Commands.Remove("b"))
 	if err := p.Register(0, survivor("b", current.Binding(), 2)); err == nil || !strings.Contains(err.Error(), "was removed") {
 		t.Errorf("with its folder it gets the error %v", err)
 	}
@@ -128,7 +128,7 @@ func TestLateNodesShareOneCopyOfTheHistory(t *testing.T) {
 		attestation.Destroyed = append(attestation.Destroyed, cluster.NodeName(fmt.Sprint("n", i)))
 	}
 	_ = p.Register(0, survivor("a", cluster.Binding{Cluster: "old"}, 1))
-	change, err := p.Rebuild(attestation, 7)
+	change, err := p.Rebuilder.Rebuild(attestation, 7)
 	p = leaderAfter(t, state, change, err)
 	a, end := survivor("a", state.Binding(), 1), cluster.Position{Epoch: 1, Seq: 4242}
 	if err := p.Register(0, a); err != nil {
@@ -147,7 +147,7 @@ func TestRebuiltServiceTurnsAwayNodesThatItCannotTrust(t *testing.T) {
 	old := cluster.Binding{Cluster: "old", Generation: 4}
 	p := NewPlanner(state, Options{}, 0)
 	_ = p.Register(0, survivor("a", old, 2))
-	change, err := p.Rebuild(Attestation{Nodes: 2, Stopped: []cluster.NodeName{"b"}}, 7)
+	change, err := p.Rebuilder.Rebuild(Attestation{Nodes: 2, Stopped: []cluster.NodeName{"b"}}, 7)
 	if err != nil || state.Apply(change) != nil || state.Binding().Generation != 5 || state.Cluster() != "old" {
 		t.Fatalf("the rebuild gives %+v, and the error %v", state.Binding(), err)
 	}
@@ -176,8 +176,8 @@ func TestARebuildRefusesTwoHistoriesUnderOneEpoch(t *testing.T) {
 			r.Binding, r.Memos = w.state.Binding(), []cluster.Memo{memo}
 			w.want(w.planner.Register(w.now, r) != nil, "the service is not halted")
 		}
-		need := w.planner.NeedsRebuild()
-		_, err := w.planner.Rebuild(Attestation{Nodes: len(need.Reported) + len(need.Absent), Stopped: need.Absent}, 7)
+		need := w.planner.Rebuilder.NeedsRebuild()
+		_, err := w.planner.Rebuilder.Rebuild(Attestation{Nodes: len(need.Reported) + len(need.Absent), Stopped: need.Absent}, 7)
 		if err == nil || !strings.Contains(err.Error(), "different histories of shard 0") {
 			t.Errorf("with a node that is %d epochs behind, the error is %v", behind, err)
 		}
@@ -218,7 +218,7 @@ func TestARebuildSeesThatAFolderWhichIsFarAheadIsOfAnotherHistory(t *testing.T) 
 			w.start(m)
 		}
 		w.run(time.Second)
-		change, err := w.planner.Rebuild(Attestation{Nodes: 3}, 7)
+		change, err := w.planner.Rebuilder.Rebuild(Attestation{Nodes: 3}, 7)
 		w.want(err == nil && w.state.Apply(change) == nil, "the rebuild fails: %v", err)
 		for _, m := range w.machines {
 			m.Binding = w.state.Binding()
@@ -239,8 +239,8 @@ func TestNoShardIsAddedWhileAStoppedNodeMayHaveOneOfItsNumber(t *testing.T) {
 				_ = p.Register(0, r)
 			}
 			register(survivor("a", cluster.Binding{Cluster: "old"}, 2))
-			commit(p.Rebuild(Attestation{Nodes: 2, Stopped: []cluster.NodeName{"b"}}, 7))
-			if _, err := p.AddShards(4); err == nil || !strings.Contains(err.Error(), "start b,") {
+			commit(p.Rebuilder.Rebuild(Attestation{Nodes: 2, Stopped: []cluster.NodeName{"b"}}, 7))
+			if _, err := p.Commands.AddShards(4); err == nil || !strings.Contains(err.Error(), "start b,") {
 				t.Fatalf("got the error %v", err)
 			}
 			switch end {
@@ -250,17 +250,17 @@ func TestNoShardIsAddedWhileAStoppedNodeMayHaveOneOfItsNumber(t *testing.T) {
 						t.Fatal("a change does not apply")
 					}
 				}
-				commit(p.DeclareDestroyed("b"))
+				commit(p.Commands.DeclareDestroyed("b"))
 			case "returns":
 				register(survivor("b", current.Binding(), 2))
 				commit(p.Plan(0), nil)
 			default:
-				if register(survivor("b", current.Binding(), 4)); p.Halted() == nil {
+				if register(survivor("b", current.Binding(), 4)); p.Rebuilder.Halted() == nil {
 					t.Error("the service goes on without the added shards")
 				}
 				return
 			}
-			commit(p.AddShards(4))
+			commit(p.Commands.AddShards(4))
 		})
 	}
 }

@@ -10,27 +10,44 @@ import (
 	"example.com/catena/internal/membership/state"
 )
 
+// recoverer seals a shard that has lost its full members, finds the history that it must go on from, and has one node
+// assemble that. The repairer then builds a chain on that node.
+type recoverer struct {
+	*view
+	chooser  *chooser
+	repairer *repairer
+
+	// resumed is the version at which noteResumed last went through the nodes.
+	resumed cluster.MapVersion
+}
+
+// shardRecovery is the recoverer's part of a shard.
+type shardRecovery struct {
+	// memos are gathered only while the record is Unsure.
+	memos []memo
+}
+
 // seal fences the shard under a new number, and asks everyone who may hold a piece.
-func (p *Planner) seal(s *shard) {
+func (j *recoverer) seal(s *shard) {
 	if s.record.Config.Recovery != nil {
-		p.keepEvidence(s)
+		j.keepEvidence(s)
 	}
 	next := nextEpoch(s.record, nil)
 	next.ForgetDiscards()
 	asked := next.Holders()
-	if n := p.blank(s); n != nil && next.AcceptLoss {
+	if n := j.blank(s); n != nil && next.AcceptLoss {
 		asked = append(asked, n.Node)
 	}
 	next.Config.Recovery = &cluster.Recovery{Asked: asked}
-	p.set(s, next)
-	p.askCopies(s)
+	j.set(s, next)
+	j.askCopies(s)
 }
 
 // askCopies adds the nodes that turn out to have a copy to those that the seal asks, and that later ones will.
-func (p *Planner) askCopies(s *shard) {
+func (j *recoverer) askCopies(s *shard) {
 	for _, f := range s.knownCopies() {
 		if name := f.of.Node; !f.of.gone() && !slices.Contains(s.record.Config.Recovery.Asked, name) {
-			p.edit(s, func(r *state.ShardRecord) {
+			j.edit(s, func(r *state.ShardRecord) {
 				r.Config.Recovery = &cluster.Recovery{Asked: append(slices.Clip(r.Config.Recovery.Asked), name)}
 				rememberCopy(r, f.of.Peer)
 			})
@@ -39,54 +56,54 @@ func (p *Planner) askCopies(s *shard) {
 }
 
 // blank returns a node with no copy, on which a shard with nothing left can start empty.
-func (p *Planner) blank(s *shard) *node {
-	holders := p.lookUp(s.record.Holders())
-	return p.pick(nil, s.home, func(n *node) (cost, bool) {
+func (j *recoverer) blank(s *shard) *node {
+	holders := j.lookUp(s.record.Holders())
+	return j.chooser.pick(nil, s.home, func(n *node) (cost, bool) {
 		return cost{load: n.load.members}, n.usable() && !slices.Contains(holders, n)
 	})
 }
 
 // recover takes the next step for a sealed shard.
-func (p *Planner) recover(s *shard) {
-	p.keepEvidence(s)
+func (j *recoverer) recover(s *shard) {
+	j.keepEvidence(s)
 	if a := s.record.Config.Recovery.Assembly; a != nil {
-		p.watchAssembly(s, a)
+		j.watchAssembly(s, a)
 		return
 	}
-	p.askCopies(s)
-	p.vouch(s)
-	t := p.tally(s)
-	p.bindWord(s, t)
+	j.askCopies(s)
+	j.vouch(s)
+	t := j.tally(s)
+	j.bindWord(s, t)
 	// A report that is on its way may have more of the history, or name a better assembler.
-	if len(t.expected) > 0 && p.until(s, s.askedAt(t.expected)+p.patience()) {
+	if len(t.expected) > 0 && j.until(s, s.askedAt(t.expected)+j.patience()) {
 		return
 	}
 	if outreaches(s.record, t.best) {
-		if !p.until(s, s.epochAt+p.patience()) {
-			p.edit(s, forgetWord)
-			p.touch(s)
+		if !j.until(s, s.epochAt+j.patience()) {
+			j.edit(s, forgetWord)
+			j.touch(s)
 		}
 		return
 	}
 	assembly, _ := t.assemble(s)
-	if assembly == nil && s.record.AcceptLoss && len(t.expected) == 0 && !p.until(s, s.epochAt+p.options.Patience) {
-		if assembly = t.salvage(s); assembly == nil && p.blank(s) != nil {
-			p.seal(s)
+	if assembly == nil && s.record.AcceptLoss && len(t.expected) == 0 && !j.until(s, s.epochAt+j.options.Patience) {
+		if assembly = t.salvage(s); assembly == nil && j.blank(s) != nil {
+			j.seal(s)
 			return
 		}
 	}
 	if assembly == nil {
-		p.retry(s, p.options.Patience/4)
+		j.retry(s, j.options.Patience/4)
 		return
 	}
-	p.edit(s, func(r *state.ShardRecord) {
+	j.edit(s, func(r *state.ShardRecord) {
 		assign(r, assembly, t)
 		if r.AcceptLoss || t.forced {
 			r.Config.LostIn = r.Config.Era
 		}
 	})
 	if t.forced || !t.survivor {
-		p.noteResumed(s)
+		j.noteResumed(s)
 	}
 }
 
@@ -177,27 +194,27 @@ func unprovenOpenings(r *state.ShardRecord, e ending, t *tally) (openings []clus
 	return openings
 }
 
-func (p *Planner) watchAssembly(s *shard, a *cluster.Assembly) {
-	r, n := s.record, p.node(a.Assembler.Node)
+func (j *recoverer) watchAssembly(s *shard, a *cluster.Assembly) {
+	r, n := s.record, j.node(a.Assembler.Node)
 	if !r.AcceptLoss && r.Tip(a.Table, a.End).Compare(provenEntry(r)) < 0 {
-		p.seal(s)
+		j.seal(s)
 		return
 	}
 	claim, unfit := s.claim(n, a.Assembler), s.damaged(n) || r.Alarmed(n.Node)
 	if claim.Assembled && n.inContact() && !unfit {
-		p.buildOn(s, a.Assembler)
+		j.repairer.buildOn(s, a.Assembler)
 		return
 	}
 	missing := func(peer cluster.Peer) bool {
-		source := p.node(peer.Node)
+		source := j.node(peer.Node)
 		return source.Peer != peer || source.health.State.Gone() || source.is(detect.Stalled)
 	}
 	stalled := claim.AssemblyStuck || unfit || slices.ContainsFunc(a.Sources, missing)
-	if stalled && (n.Peer != a.Assembler || !p.until(s, s.stepAt+max(s.stretch(p.options.Patience), p.patience()))) {
+	if stalled && (n.Peer != a.Assembler || !j.until(s, s.stepAt+max(s.stretch(j.options.Patience), j.patience()))) {
 		if claim.AssemblyStuck {
 			s.passOver(n)
 		}
-		p.seal(s)
+		j.seal(s)
 	}
 }
 
@@ -234,16 +251,16 @@ type tally struct {
 	// report or by an operator's word. excuses is set if one is only by RecoverWithout.
 	silent  []*node
 	excuses bool
-	// outsiders are added to silent, although they are members of other chains only. See restart.go.
+	// outsiders are added to silent, although they are members of other chains only. See recover_restart.go.
 	outsiders []*node
 	// unreported lists all that were asked and have not answered, and expected
 	// those among them that are in a state to.
 	unreported, expected []*node
 }
 
-func (p *Planner) tally(s *shard) *tally {
-	t, r := &tally{past: p.state.Past(s.id)}, s.record
-	for _, n := range p.lookUp(r.Config.Recovery.Asked) {
+func (j *recoverer) tally(s *shard) *tally {
+	t, r := &tally{past: j.state.Past(s.id)}, s.record
+	for _, n := range j.lookUp(r.Config.Recovery.Asked) {
 		i := indexOf(r.LastOpen, n.Node)
 		switch holdings := s.claim(n, n.Peer).Holdings; {
 		case n.gone():
@@ -268,12 +285,12 @@ func (p *Planner) tally(s *shard) *tally {
 		}
 	}
 	if r.Unsure {
-		p.weighUnsure(s, t)
+		j.weighUnsure(s, t)
 	} else if !t.survivor {
-		t.awaitOtherChains(r, p.restart.unheard)
+		t.awaitOtherChains(r, j.restart.unheard)
 	}
 	t.best = farthest(r, t.sources)
-	destroyed := !t.survivor && slices.ContainsFunc(p.nodesOf(r.LastOpen), (*node).gone)
+	destroyed := !t.survivor && slices.ContainsFunc(j.nodesOf(r.LastOpen), (*node).gone)
 	t.forced = r.Forced() || r.HasWord() || r.Rebuilt || destroyed
 	return t
 }
@@ -293,16 +310,16 @@ func (s *shard) pieceOf(n *node, h *cluster.Holdings) piece {
 const epochScatter = 1_000_000
 
 // noteResumed records that no running member has vouched for the history of s, and which nodes have had no say.
-func (p *Planner) noteResumed(s *shard) {
-	p.edit(s, func(r *state.ShardRecord) { r.Resumed = p.synced })
-	if p.resumed == p.synced {
+func (j *recoverer) noteResumed(s *shard) {
+	j.edit(s, func(r *state.ShardRecord) { r.Resumed = j.synced })
+	if j.resumed == j.synced {
 		return
 	}
-	p.resumed = p.synced
-	for _, n := range p.ring {
+	j.resumed = j.synced
+	for _, n := range j.ring {
 		if n.session == 0 && n.record.Name != "" && !n.record.Removed {
-			n.missed = cmp.Or(n.missed, p.synced)
-			p.save(n)
+			n.missed = cmp.Or(n.missed, j.synced)
+			j.save(n)
 		}
 	}
 }
@@ -322,9 +339,9 @@ func outreaches(r *state.ShardRecord, e ending) bool { return r.HasWord() && !e.
 func forgetWord(r *state.ShardRecord) { r.AcceptLoss, r.Without = false, nil }
 
 // bindWord holds a word to all that has been within reach since it was given.
-func (p *Planner) bindWord(s *shard, t *tally) {
+func (j *recoverer) bindWord(s *shard, t *tally) {
 	if s.record.HasWord() && t.best.has(s.record.Reach) && t.best.tip.Compare(s.record.Reach) > 0 {
-		p.edit(s, func(r *state.ShardRecord) { r.Reach = t.best.tip })
+		j.edit(s, func(r *state.ShardRecord) { r.Reach = t.best.tip })
 	}
 }
 

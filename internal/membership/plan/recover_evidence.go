@@ -22,18 +22,18 @@ func compareSighting(e *state.Evidence, now state.Sighting) int {
 }
 
 // keepCommit records the last commit point of a head that can no longer tell it to the next leader.
-func (p *Planner) keepCommit(s *shard) {
+func (j *recoverer) keepCommit(s *shard) {
 	config := &s.record.Config
 	heard := config.Open && s.members[0].Peer == config.Members[0].Peer && s.members[0].inContact()
 	if !heard && s.committed.Epoch == config.LastOpened() && s.committed.Compare(s.record.Evidence.Committed) > 0 {
-		p.edit(s, func(r *state.ShardRecord) { r.Evidence.Committed = s.committed })
+		j.edit(s, func(r *state.ShardRecord) { r.Evidence.Committed = s.committed })
 	}
 }
 
 // keepEvidence records what is new in the reports under the seal.
-func (p *Planner) keepEvidence(s *shard) {
+func (j *recoverer) keepEvidence(s *shard) {
 	e, news := s.record.Evidence, false
-	for _, n := range p.lookUp(s.record.Config.Recovery.Asked) {
+	for _, n := range j.lookUp(s.record.Config.Recovery.Asked) {
 		c := piece{from: n, Holdings: s.claim(n, n.Peer).Holdings}
 		if c.Holdings == nil {
 			continue
@@ -47,7 +47,7 @@ func (p *Planner) keepEvidence(s *shard) {
 		}
 	}
 	if news {
-		p.edit(s, func(r *state.ShardRecord) { r.Evidence = e })
+		j.edit(s, func(r *state.ShardRecord) { r.Evidence = e })
 	}
 }
 

@@ -71,7 +71,7 @@ func TestTheIntactEntriesOfAHarmedCopyAreUsed(t *testing.T) {
 					w.startEmpty(third)
 				} else {
 					w.wantWaiting(20*time.Second, "may be only on", third)
-					w.commit(w.planner.RecoverWithout([]string{string(third.Node)}))
+					w.commit(w.planner.Commands.RecoverWithout([]string{string(third.Node)}))
 				}
 				w.awaitWrites(10 * time.Second)
 			})
@@ -89,7 +89,7 @@ func TestARecoveryDoesNotGoOnWithoutANodeWhileALogShowsLaterWrites(t *testing.T)
 	w.startOn(scarred, volume{copy: replica{table: w.tables[0], log: []cluster.Span{{First: 1, Last: last - 2}, {First: last, Last: last}}}})
 	w.startOn(old, earlier)
 	w.wantWaiting(20*time.Second, "catena accept-loss 0", dark)
-	_, err := w.planner.RecoverWithout([]string{string(dark.Node)})
+	_, err := w.planner.Commands.RecoverWithout([]string{string(dark.Node)})
 	w.want(err != nil, "a word that should lose nothing is taken")
 	w.start(dark)
 	w.awaitWhole(10 * time.Second)
@@ -135,20 +135,20 @@ func (w *world) keepUnderAlarm(goOn func(*Planner, cluster.NodeName) (*state.Cha
 	w.awaitWrites(10 * time.Second)
 	w.run(20 * time.Second)
 	w.start(head)
-	w.await(10*time.Second, "the alarm", func() bool { return len(w.planner.Explain(0).KeptBy) > 0 })
+	w.await(10*time.Second, "the alarm", func() bool { return len(w.planner.Status.Explain(0).KeptBy) > 0 })
 	return head
 }
 
 func TestAnAcceptedLossGoesOnFromAKeptCopy(t *testing.T) {
 	w := newWorld(t, 4, 4, 1, Options{})
-	head := w.keepUnderAlarm((*Planner).DeclareDestroyed)
+	head := w.keepUnderAlarm(declareDestroyed)
 	chain, kept := w.chain(0), head.copies[0].last()
 	w.kill(chain...)
 	w.startEmpty(chain...)
 	w.wantWaiting(20*time.Second, "accept the loss")
-	w.commit(w.planner.AcceptLoss(0))
+	w.commit(w.planner.Commands.AcceptLoss(0))
 	w.awaitWrites(10 * time.Second)
-	w.want(w.committed[0] > kept && len(w.planner.Explain(0).KeptBy) == 0, "the shard is at %d, and the kept copy had %d: %+v", w.committed[0], kept, w.planner.Explain(0))
+	w.want(w.committed[0] > kept && len(w.planner.Status.Explain(0).KeptBy) == 0, "the shard is at %d, and the kept copy had %d: %+v", w.committed[0], kept, w.planner.Status.Explain(0))
 }
 
 func TestAWordLapsesWhenARecoveryReachesLess(t *testing.T) {
@@ -204,10 +204,10 @@ func TestALossIsNotAcceptedForAShardThatHasAllItsWrites(t *testing.T) {
 	w.start(w.machines[0])
 	w.run(20 * time.Second)
 	for _, m := range w.machines[1:] {
-		w.commit(w.planner.DeclareDestroyed(m.Node))
+		w.commit(w.planner.Commands.DeclareDestroyed(m.Node))
 	}
 	w.wantWaiting(10*time.Second, "has a full copy again")
-	_, err := w.planner.AcceptLoss(0)
+	_, err := w.planner.Commands.AcceptLoss(0)
 	w.want(err != nil, "the word is taken")
 }
 
@@ -216,7 +216,7 @@ func TestAnOrderToDiscardLapsesAtASeal(t *testing.T) {
 	head := w.keepUnderAlarm(forcingOrders["recover --without"])
 	w.kill(head)
 	w.run(10 * time.Second)
-	w.commit(w.planner.Discard(head.Node, nil))
+	w.commit(w.planner.Commands.Discard(head.Node, nil))
 	w.run(10 * time.Second)
 	chain := w.chain(0)
 	w.kill(chain...)
@@ -232,12 +232,12 @@ func TestAnOrderToDiscardIsForOneCopy(t *testing.T) {
 	head := w.keepUnderAlarm(forcingOrders["recover --without"])
 	w.kill(head)
 	w.run(10 * time.Second)
-	w.commit(w.planner.Discard(head.Node, nil))
+	w.commit(w.planner.Commands.Discard(head.Node, nil))
 	w.run(10 * time.Second)
 	head.copies[0].log[0].Last++
 	w.start(head)
 	w.run(10 * time.Second)
-	w.want(len(w.planner.Explain(0).KeptBy) == 1 && len(head.copies[0].log) == 1, "a copy with other writes is erased")
+	w.want(len(w.planner.Status.Explain(0).KeptBy) == 1 && len(head.copies[0].log) == 1, "a copy with other writes is erased")
 }
 
 // Nothing shows a loss until the right volume is mounted, and no command is given.
@@ -262,8 +262,8 @@ func TestACopyIsLookedAtAfterAnyRecoveryFromFolders(t *testing.T) {
 				w.run(10 * time.Second)
 				w.startOn(kept, v)
 				w.run(10 * time.Second)
-				w.want(len(w.planner.Explain(0).KeptBy) == 1 && kept.copies[0] != nil && kept.copies[0].prefix == v.copy.prefix,
-					"the only copy of some writes is not kept: %+v", w.planner.Explain(0))
+				w.want(len(w.planner.Status.Explain(0).KeptBy) == 1 && kept.copies[0] != nil && kept.copies[0].prefix == v.copy.prefix,
+					"the only copy of some writes is not kept: %+v", w.planner.Status.Explain(0))
 			}
 		}
 	}
@@ -280,7 +280,7 @@ func TestAFolderWhoseWritesTheShardHasRejoinsHoweverOld(t *testing.T) {
 	w.start(old)
 	w.start(w.machines[1])
 	w.wantWaiting(20*time.Second, "may be only on", dark)
-	w.commit(w.planner.RecoverWithout([]string{string(dark.Node)}))
+	w.commit(w.planner.Commands.RecoverWithout([]string{string(dark.Node)}))
 	w.awaitWrites(time.Minute)
 	w.start(dark)
 	w.awaitWhole(time.Minute)
@@ -314,7 +314,7 @@ func TestAnOldServiceIsHaltedByAMemoOfAnyEpochThatItHasReused(t *testing.T) {
 		w.elect()
 		r := w.machines[0].Registration
 		r.Binding, r.Memos = w.state.Binding(), []cluster.Memo{c.Memo}
-		if err := w.planner.Register(w.now, r); (w.planner.Halted() != nil) != c.halts {
+		if err := w.planner.Register(w.now, r); (w.planner.Rebuilder.Halted() != nil) != c.halts {
 			t.Errorf("a memo with %s gets the error %v", name, err)
 		}
 	}
@@ -330,7 +330,7 @@ func TestTwoCopiesOfTheServiceGoOnInDifferentEpochs(t *testing.T) {
 		w.start(w.machines[i])
 		w.start(w.machines[i+1])
 		w.run(20 * time.Second)
-		w.commit(w.planner.RecoverWithout([]string{string(w.machines[(i+2)%3].Node)}))
+		w.commit(w.planner.Commands.RecoverWithout([]string{string(w.machines[(i+2)%3].Node)}))
 		w.awaitWrites(10 * time.Second)
 		epochs = append(epochs, w.config(0).Epoch)
 	}

@@ -75,7 +75,7 @@ func TestARangeIsLostOnlyIfNoShardHasItOrMayBeTakingIt(t *testing.T) {
 		t.Helper()
 		w.planner.Report(w.now, w.chain(id)[0].Peer, cluster.Report{Shard: id, Epoch: w.config(id).Epoch, Ranges: &table, Spell: spell})
 		w.commit(w.planner.Plan(w.now), nil)
-		w.want(slices.Equal(w.planner.LostRanges(), want), "%v are lost, and not %v", w.planner.LostRanges(), want)
+		w.want(slices.Equal(w.planner.Status.LostRanges(), want), "%v are lost, and not %v", w.planner.Status.LostRanges(), want)
 	}
 	say(0, nil, 0)
 	say(0, moved, 1)

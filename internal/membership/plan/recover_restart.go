@@ -22,25 +22,25 @@ func (t *tally) awaitOtherChains(r *state.ShardRecord, unheard []*node) {
 
 // confirm trusts the record once every member has registered with its disk. If all have kept running, one would have known
 // of any later epoch. If none has, the recovery takes epochs of its own anyway, but a shard that has never opened needs no recovery.
-func (p *Planner) confirm(s *shard) {
+func (j *recoverer) confirm(s *shard) {
 	if !s.record.Unconfirmed {
 		return
 	}
 	members, running, withDisks := slices.Concat(s.record.Config.Members, s.record.LastOpen), 0, 0
 	for _, m := range members {
-		if n := p.node(m.Node); n.session != 0 && n.hasDisk(m.Run) {
+		if n := j.node(m.Node); n.session != 0 && n.hasDisk(m.Run) {
 			if withDisks++; n.Peer == m.Peer {
 				running++
 			}
 		}
 	}
-	resumes := running == 0 && s.record.LastOpenMembers() != nil && len(p.restart.unheard) == 0
+	resumes := running == 0 && s.record.LastOpenMembers() != nil && len(j.restart.unheard) == 0
 	// This does not wait for the last member, since the disputing folder forgets its layout once any of its chains has opened.
-	if c := &s.record.Config; resumes && p.restart.disputed && c.Count > 0 && c.Doubt < c.Epoch {
-		p.edit(s, doubtRanges)
+	if c := &s.record.Config; resumes && j.restart.disputed && c.Count > 0 && c.Doubt < c.Epoch {
+		j.edit(s, doubtRanges)
 	}
 	if withDisks == len(members) && (resumes || running > 0 && running == len(members)) {
-		p.edit(s, func(r *state.ShardRecord) { r.Unconfirmed = false })
+		j.edit(s, func(r *state.ShardRecord) { r.Unconfirmed = false })
 	}
 }
 

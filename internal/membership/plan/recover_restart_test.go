@@ -48,7 +48,7 @@ func TestAShardResumesFromFoldersOnceEveryChainIsHeard(t *testing.T) {
 				m.wipe()
 			}
 			w.cutPower(slices.Concat(ours, theirs[:c.back])...)
-			e := w.planner.Explain(0)
+			e := w.planner.Status.Explain(0)
 			w.want(e.Available == c.open && w.state.Shard(0).ForcedAt == 0, "the shard is available: %v, and was forced at %d: %s", e.Available, w.state.Shard(0).ForcedAt, e.Problem)
 			if c.open {
 				return
@@ -65,13 +65,13 @@ func TestAnOperatorEndsTheWaitForAnotherChain(t *testing.T) {
 	w, ours, theirs := twoChains(t)
 	w.cutPower(ours...)
 	var names []string
-	for _, name := range w.planner.Explain(0).RecoversWithout {
+	for _, name := range w.planner.Status.Explain(0).RecoversWithout {
 		names = append(names, string(name))
 	}
 	w.want(len(names) == len(theirs), "the status offers to go on without %v", names)
-	w.commit(w.planner.RecoverWithout(names))
+	w.commit(w.planner.Commands.RecoverWithout(names))
 	w.await(time.Minute, "the shard opens", func() bool { return w.config(0).Open })
-	w.want(!w.planner.Explain(1).Available && w.state.Shard(0).ForcedAt > 0, "the word covers too much, or leaves no mark")
+	w.want(!w.planner.Status.Explain(1).Available && w.state.Shard(0).ForcedAt > 0, "the word covers too much, or leaves no mark")
 }
 
 func TestAResumedShardSurveysOnlyIfAFolderHasHadOtherRanges(t *testing.T) {

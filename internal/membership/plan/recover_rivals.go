@@ -11,7 +11,7 @@ import (
 // Either history may be the one that has served since, whatever their numbers, so only an operator can choose between them.
 
 // rivals returns the nodes with writes that the highest report's history lacks, in or before an epoch that it never had, or of a chain that runs on.
-func (p *Planner) rivals(s *shard, t *tally) (nodes []*node) {
+func (j *recoverer) rivals(s *shard, t *tally) (nodes []*node) {
 	if len(t.pieces) == 0 {
 		return nil
 	}
@@ -30,7 +30,7 @@ func (p *Planner) rivals(s *shard, t *tally) (nodes []*node) {
 		}
 		// A joiner of the highest report's own chain may still have a database that is too old to place.
 		running := c.Table.Newest() != table.Newest() && slices.ContainsFunc(s.memos, func(m memo) bool {
-			return m.from == c.from.Node && m.Opened == m.Epoch && m.Epoch == c.Table.Newest() && p.ranOn(s, m.Epoch, m.Members)
+			return m.from == c.from.Node && m.Opened == m.Epoch && m.Epoch == c.Table.Newest() && j.ranOn(s, m.Epoch, m.Members)
 		})
 		if running || forked {
 			nodes = append(nodes, c.from)
@@ -40,14 +40,14 @@ func (p *Planner) rivals(s *shard, t *tally) (nodes []*node) {
 }
 
 // soleHistory reports whether a copy of that epoch has reported, and nothing shows a history besides its own.
-func (p *Planner) soleHistory(s *shard, epoch cluster.Epoch) bool {
-	t := p.tally(s)
+func (j *recoverer) soleHistory(s *shard, epoch cluster.Epoch) bool {
+	t := j.tally(s)
 	if len(t.pieces) == 0 {
 		return false
 	}
 	ours := highest(t.pieces)
 	elsewhere := func(e cluster.Epoch) bool { return skips(ours.Table, e) }
-	return ours.Last.Epoch >= epoch && len(p.rivals(s, t)) == 0 && !slices.ContainsFunc(s.opened(t), elsewhere)
+	return ours.Last.Epoch >= epoch && len(j.rivals(s, t)) == 0 && !slices.ContainsFunc(s.opened(t), elsewhere)
 }
 
 // opened returns the epochs that a memo or a report shows to have opened.
@@ -71,11 +71,11 @@ func skips(table cluster.EpochTable, e cluster.Epoch) bool {
 }
 
 // rivalsUp is rivals among the nodes that are up. While there are any, an operator's word does not say which history to keep.
-func (p *Planner) rivalsUp(s *shard, t *tally) []*node {
+func (j *recoverer) rivalsUp(s *shard, t *tally) []*node {
 	if !s.record.Unsure || s.record.AcceptLoss {
 		return nil
 	}
 	up := *t
 	up.pieces = t.sources
-	return p.rivals(s, &up)
+	return j.rivals(s, &up)
 }

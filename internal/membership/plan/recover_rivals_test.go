@@ -21,7 +21,7 @@ func forkedWorld(t *testing.T) (w *world, old, moved []*machine, theirs *cluster
 	}
 	w.run(time.Second)
 	for _, m := range old {
-		w.commit(w.planner.Drain(m.Node))
+		w.commit(w.planner.Commands.Drain(m.Node))
 		w.await(time.Minute, "the node is drained", func() bool { return w.places(m) == 0 })
 	}
 	w.awaitWhole(time.Minute)
@@ -53,12 +53,12 @@ func TestARebuildWaitsForStoppedNodesThatAResumedChainNeverHeard(t *testing.T) {
 	}
 	w.startAll(moved...)
 	w.run(20 * time.Second)
-	_, err := w.planner.AcceptLoss(0)
+	_, err := w.planner.Commands.AcceptLoss(0)
 	w.want(err != nil && strings.Contains(err.Error(), "two histories"), "a loss is accepted before a history is chosen: %v", err)
 
 	w.kill(old...)
 	w.run(20 * time.Second)
-	w.commit(w.planner.AcceptLoss(0))
+	w.commit(w.planner.Commands.AcceptLoss(0))
 	var end cluster.Position
 	// The model's own checks know only the history that served last, so they are not given the choice.
 	w.committed[0], w.tables[0] = acknowledged.Seq, moved[0].copies[0].table
@@ -78,8 +78,8 @@ func TestWritesBeforeAnOpenedEpochThatTheNewestChainLacksAreARivalHistory(t *tes
 	}
 	reports := &tally{pieces: []piece{copyTo(cluster.Position{Epoch: 900, Seq: 5}), copyTo(cluster.Position{Epoch: 2, Seq: 9})}}
 	for opened, want := range map[cluster.Epoch]int{1: 0, 2: 1} {
-		s := &shard{memos: []memo{{"other", cluster.Memo{Opened: opened}}}}
-		if got := len(new(Planner).rivals(s, reports)); got != want {
+		s := &shard{shardRecovery: shardRecovery{memos: []memo{{"other", cluster.Memo{Opened: opened}}}}}
+		if got := len(new(recoverer).rivals(s, reports)); got != want {
 			t.Errorf("with epoch %d known to have opened, there are %d rivals", opened, got)
 		}
 	}
@@ -95,7 +95,7 @@ func TestAJoinerWithAnOldDatabaseIsNoRivalOfItsOwnRunningChain(t *testing.T) {
 		h := &cluster.Holdings{Table: table, Database: database, Log: []cluster.Span{{First: 83, Last: 102}}, Last: cluster.Position{Epoch: 9, Seq: 102}}
 		reports.pieces = append(reports.pieces, piece{from: w.planner.node(members[i].Node), Holdings: h})
 	}
-	w.want(len(w.planner.rivals(s, reports)) == 0, "one chain counts as two histories")
+	w.want(len(w.planner.recoverer.rivals(s, reports)) == 0, "one chain counts as two histories")
 }
 
 func TestAPeersMapDoesNotChangeWhichHistoryANodeCountsFor(t *testing.T) {
@@ -116,7 +116,7 @@ func TestAPeersMapDoesNotChangeWhichHistoryANodeCountsFor(t *testing.T) {
 	moved[1].Since, moved[1].Recalled, moved[1].Firsthand = theirs.Version, theirs.Recall(), theirs.Firsthand()
 	w.want(w.closes(old[0]), "the resumed chain serves on")
 	w.want(!w.closes(moved[1]), "the later history is closed")
-	w.want(slices.Equal(w.planner.NeedsRebuild().Closed, []cluster.ShardID{0}), "the status does not list the shard")
+	w.want(slices.Equal(w.planner.Rebuilder.NeedsRebuild().Closed, []cluster.ShardID{0}), "the status does not list the shard")
 }
 
 func TestEmptiedMembersWaitForEveryStoppedNode(t *testing.T) {
@@ -127,7 +127,7 @@ func TestEmptiedMembersWaitForEveryStoppedNode(t *testing.T) {
 	w.rebuild(Attestation{Nodes: 6, Stopped: stopped})
 	w.run(20 * time.Second)
 	w.want(!w.config(0).Open, "the older history serves while the other is stopped")
-	w.want(slices.Equal(w.planner.Explain(0).RecoversWithout, slices.Sorted(slices.Values(stopped))), "no way on is offered: %+v", w.planner.Explain(0))
+	w.want(slices.Equal(w.planner.Status.Explain(0).RecoversWithout, slices.Sorted(slices.Values(stopped))), "no way on is offered: %+v", w.planner.Status.Explain(0))
 }
 
 // chooseMoved accepts the loss of the history with the higher epochs, under a leader that has not seen its nodes.
@@ -146,10 +146,10 @@ func chooseMoved(t *testing.T) (w *world, old, moved []*machine, chosen cluster.
 		m.Memos[0], _ = m.Memos[0].After(w.config(0))
 	}
 	w.elect()
-	_, err := w.planner.AcceptLoss(0)
+	_, err := w.planner.Commands.AcceptLoss(0)
 	w.want(errors.Is(err, ErrReportsDue), "before any report, the word ends with %v", err)
 	w.run(20 * time.Second)
-	w.commit(w.planner.AcceptLoss(0))
+	w.commit(w.planner.Commands.AcceptLoss(0))
 	w.committed[0], w.tables[0] = chosen.Seq, moved[0].copies[0].table
 	return w, old, moved, chosen
 }
@@ -162,13 +162,13 @@ func TestAnAcceptedLossNeverTurnsToTheHistoryThatWasGivenUp(t *testing.T) {
 		}
 		w.elect()
 		w.run(time.Minute)
-		w.want(!w.config(0).Open && !w.state.Shard(0).AcceptLoss && w.planner.Explain(0).Lapsed, "the word has not lapsed: %+v", w.planner.Explain(0))
+		w.want(!w.config(0).Open && !w.state.Shard(0).AcceptLoss && w.planner.Status.Explain(0).Lapsed, "the word has not lapsed: %+v", w.planner.Status.Explain(0))
 
 		if w.kill(old...); chosenFail {
 			w.startAll(moved...)
 		}
 		w.run(20 * time.Second)
-		w.commit(w.planner.AcceptLoss(0))
+		w.commit(w.planner.Commands.AcceptLoss(0))
 		w.await(time.Minute, "the shard serves", func() bool { return w.config(0).Open })
 		w.want(w.chain(0)[0].copies[0].table.Has(chosen), "the shard serves without %v", chosen)
 	}
@@ -186,10 +186,10 @@ func TestALossThatIsAcceptedForNoEntriesTakesNoHistory(t *testing.T) {
 	w.kill(slices.Concat(old, moved)...)
 	w.elect()
 	w.run(20 * time.Second)
-	w.commit(w.planner.AcceptLoss(0))
+	w.commit(w.planner.Commands.AcceptLoss(0))
 	w.startAll(old...)
 	w.run(time.Minute)
-	w.want(!w.config(0).Open && w.planner.Explain(0).Lapsed, "the word has not lapsed: %+v", w.planner.Explain(0))
+	w.want(!w.config(0).Open && w.planner.Status.Explain(0).Lapsed, "the word has not lapsed: %+v", w.planner.Status.Explain(0))
 }
 
 func TestANewLeaderKeepsToTheChosenHistory(t *testing.T) {

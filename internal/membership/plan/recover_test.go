@@ -12,7 +12,7 @@ import (
 func (w *world) wantWaiting(d time.Duration, words string, nodes ...*machine) {
 	w.t.Helper()
 	w.run(d)
-	e := w.planner.Explain(0)
+	e := w.planner.Status.Explain(0)
 	w.want(!e.Available && w.commitAt[0] < w.now && strings.Contains(e.Problem, words), "explained as %+v", e)
 	for _, m := range nodes {
 		w.want(slices.Contains(e.WaitsFor, m.Node), "%s is missing from %+v", m.Node, e)
@@ -83,7 +83,7 @@ func TestTwoDisksAreEnoughOnlyOnTheOperatorsWord(t *testing.T) {
 	late := chain[2]
 	refused := func(words, name string) {
 		t.Helper()
-		_, err := w.planner.RecoverWithout([]string{name})
+		_, err := w.planner.Commands.RecoverWithout([]string{name})
 		w.want(err != nil && strings.Contains(err.Error(), words), "without %q: %v", name, err)
 	}
 	refused("no node or rack", "nobody")
@@ -95,13 +95,13 @@ func TestTwoDisksAreEnoughOnlyOnTheOperatorsWord(t *testing.T) {
 	w.start(chain[0])
 	w.start(chain[1])
 	w.wantWaiting(time.Hour, "may be only on", late)
-	w.want(slices.Equal(w.planner.Explain(0).RecoversWithout, []cluster.NodeName{late.Node}), "explained as %+v", w.planner.Explain(0))
-	w.commit(w.planner.RecoverWithout([]string{late.Rack}))
+	w.want(slices.Equal(w.planner.Status.Explain(0).RecoversWithout, []cluster.NodeName{late.Node}), "explained as %+v", w.planner.Status.Explain(0))
+	w.commit(w.planner.Commands.RecoverWithout([]string{late.Rack}))
 	w.elect()
 	w.awaitWhole(6 * time.Minute)
 	// The call is safe to repeat.
-	w.commit(w.planner.RecoverWithout([]string{late.Rack}))
-	_, err := w.planner.Remove(late.Node)
+	w.commit(w.planner.Commands.RecoverWithout([]string{late.Rack}))
+	_, err := w.planner.Commands.Remove(late.Node)
 	w.want(err != nil, "a node was removed whose copy is unchecked")
 
 	// The word was for that recovery alone.
@@ -115,16 +115,16 @@ func TestTwoDisksAreEnoughOnlyOnTheOperatorsWord(t *testing.T) {
 func TestOneDiskIsEnoughOnlyAfterTheDeclarations(t *testing.T) {
 	w := newWorld(t, 5, 5, 1, Options{})
 	chain := w.chain(0)
-	_, err := w.planner.DeclareDestroyed(chain[1].Node)
+	_, err := w.planner.Commands.DeclareDestroyed(chain[1].Node)
 	w.want(err != nil, "a running node was declared destroyed")
 	w.kill(chain...)
 	w.start(chain[0])
 	w.wantWaiting(time.Minute, "declare its disk destroyed", chain[1], chain[2])
-	w.commit(w.planner.DeclareDestroyed(chain[1].Node))
+	w.commit(w.planner.Commands.DeclareDestroyed(chain[1].Node))
 	w.wantWaiting(time.Minute, "declare its disk destroyed", chain[2])
-	w.commit(w.planner.DeclareDestroyed(chain[2].Node))
+	w.commit(w.planner.Commands.DeclareDestroyed(chain[2].Node))
 	w.awaitWhole(2 * time.Second)
-	w.commit(w.planner.Remove(chain[2].Node))
+	w.commit(w.planner.Commands.Remove(chain[2].Node))
 }
 
 func TestStandInThatStayedUpCompletesAnOldCopy(t *testing.T) {
@@ -141,7 +141,7 @@ func TestStandInThatStayedUpCompletesAnOldCopy(t *testing.T) {
 func TestLossNeedsTheOperator(t *testing.T) {
 	for _, oldCopy := range []bool{false, true} {
 		w := newWorld(t, 5, 5, 1, Options{})
-		_, err := w.planner.AcceptLoss(0)
+		_, err := w.planner.Commands.AcceptLoss(0)
 		w.want(err != nil, "loss was accepted for a healthy shard")
 		first := w.chain(0)[0]
 		w.kill(first)
@@ -158,7 +158,7 @@ func TestLossNeedsTheOperator(t *testing.T) {
 		}
 		w.start(first)
 		w.wantWaiting(10*time.Minute, "accept the loss")
-		w.commit(w.planner.AcceptLoss(0))
+		w.commit(w.planner.Commands.AcceptLoss(0))
 		w.awaitWrites(2 * time.Second)
 		w.want(w.committed[0] == kept+2 && !w.state.Shard(0).AcceptLoss, "history resumed at %d, not after %d and an opening entry", w.committed[0], kept)
 		w.awaitWhole(2 * time.Second)
@@ -170,7 +170,7 @@ func TestLossWithEveryHolderGone(t *testing.T) {
 	chain := w.chain(0)
 	w.kill(chain...)
 	w.wantWaiting(time.Minute, "is down", chain...)
-	w.commit(w.planner.AcceptLoss(0))
+	w.commit(w.planner.Commands.AcceptLoss(0))
 	w.awaitWrites(2 * time.Second)
 }
 
@@ -254,16 +254,16 @@ func TestAlarmKeepsAReplicaOutAndItsDataSafe(t *testing.T) {
 	w.elect()
 	w.start(m)
 	w.run(10 * time.Second)
-	e := w.planner.Explain(0)
+	e := w.planner.Status.Explain(0)
 	w.want(w.places(m) == 0 && m.copies[0] != nil && strings.Contains(e.Problem, "told to drop"), "explained as %+v", e)
 	w.kill(m)
 	m.wipe()
 	w.start(m)
 	w.run(2 * time.Second)
 	w.want(w.state.Shard(0).Alarmed(m.Node), "a start on another volume ends the alarm")
-	w.commit(w.planner.Discard(m.Node, nil))
+	w.commit(w.planner.Commands.Discard(m.Node, nil))
 	w.run(2 * time.Second)
-	w.want(w.planner.Explain(0).Problem == "", "explained as %+v", w.planner.Explain(0))
+	w.want(w.planner.Status.Explain(0).Problem == "", "explained as %+v", w.planner.Status.Explain(0))
 }
 
 func TestCopiesAreDroppedOnlyOnceTheChainIsWhole(t *testing.T) {

@@ -20,15 +20,15 @@ type memo struct {
 }
 
 // noteMemos hands a node's memos to the shards that are Unsure.
-func (p *Planner) noteMemos(n *node, memos []cluster.Memo) {
-	if p.state.Binding().Generation == 0 {
+func (j *recoverer) noteMemos(n *node, memos []cluster.Memo) {
+	if j.state.Binding().Generation == 0 {
 		return
 	}
 	for _, m := range memos {
-		if int(m.Shard) < len(p.shards) && p.state.Shard(m.Shard).Unsure {
-			s := p.shards[m.Shard]
+		if int(m.Shard) < len(j.shards) && j.state.Shard(m.Shard).Unsure {
+			s := j.shards[m.Shard]
 			s.memos = append(slices.DeleteFunc(s.memos, func(old memo) bool { return old.from == n.Node }), memo{n.Node, m})
-			p.touch(s)
+			j.touch(s)
 		}
 	}
 }
@@ -53,10 +53,10 @@ func noteChain(r *state.ShardRecord, m cluster.Memo) {
 }
 
 // ranOn reports whether every member of an epoch has kept running, and heard of nothing after it before this rebuild.
-func (p *Planner) ranOn(s *shard, epoch cluster.Epoch, members []cluster.Member) bool {
+func (j *recoverer) ranOn(s *shard, epoch cluster.Epoch, members []cluster.Member) bool {
 	for _, member := range members {
-		stayed := p.node(member.Node).Peer == member.Peer && slices.ContainsFunc(s.memos, func(m memo) bool {
-			return m.from == member.Node && m.Epoch == epoch && (m.Sealed == 0 || m.Sealed.Generation() == p.state.Binding().Generation)
+		stayed := j.node(member.Node).Peer == member.Peer && slices.ContainsFunc(s.memos, func(m memo) bool {
+			return m.from == member.Node && m.Epoch == epoch && (m.Sealed == 0 || m.Sealed.Generation() == j.state.Binding().Generation)
 		})
 		if !stayed {
 			return false
@@ -75,24 +75,24 @@ func (p *Planner) ranOn(s *shard, epoch cluster.Epoch, members []cluster.Member)
 //
 // That makes the chain the last of its own history only. It may have gone on from older folders,
 // so all nodes, the stopped ones too, must show that they know of no other.
-func (p *Planner) vouch(s *shard) {
+func (j *recoverer) vouch(s *shard) {
 	if !s.record.Unsure {
 		return
 	}
 	if m := newestChain(s.memos); m.Epoch > s.record.Evidence.Epoch || m.Opened > s.record.Config.Follows {
-		p.edit(s, func(r *state.ShardRecord) { noteChain(r, m) })
+		j.edit(s, func(r *state.ShardRecord) { noteChain(r, m) })
 	}
 	chain := s.record.Evidence
 	due := func(n *node) bool {
 		return !n.gone() && (n.session == 0 || indexOf(chain.Members, n.Node) < 0 && s.claim(n, n.Peer).Holdings == nil)
 	}
 	switch {
-	case chain.Epoch == 0 || s.record.Config.Follows != chain.Epoch || chain.Epoch.Generation() == p.state.Binding().Generation:
-	case !p.ranOn(s, chain.Epoch, chain.Members):
-	case slices.ContainsFunc(p.nodesOf(s.record.LastOpen), due):
-	case !p.soleHistory(s, chain.Epoch):
+	case chain.Epoch == 0 || s.record.Config.Follows != chain.Epoch || chain.Epoch.Generation() == j.state.Binding().Generation:
+	case !j.ranOn(s, chain.Epoch, chain.Members):
+	case slices.ContainsFunc(j.nodesOf(s.record.LastOpen), due):
+	case !j.soleHistory(s, chain.Epoch):
 	default:
-		p.edit(s, func(r *state.ShardRecord) {
+		j.edit(s, func(r *state.ShardRecord) {
 			r.LastOpen, r.Unsure = chain.Members, false
 			r.Without = slices.DeleteFunc(slices.Clone(r.Without), func(name cluster.NodeName) bool { return indexOf(chain.Members, name) < 0 })
 		})
@@ -102,7 +102,7 @@ func (p *Planner) vouch(s *shard) {
 // weighUnsure finds the disks of a shard that is Unsure. A member that has run all
 // along proves nothing, and the end of history may be with any node. That end
 // is believed only if a member of the newest chain has its disk.
-func (p *Planner) weighUnsure(s *shard, t *tally) {
+func (j *recoverer) weighUnsure(s *shard, t *tally) {
 	chain := s.record.Evidence
 	most := farthest(s.record, t.pieces).tip
 	// A scar from before the newest chain hides nothing of that, so such a copy is a witness too.
@@ -117,7 +117,7 @@ func (p *Planner) weighUnsure(s *shard, t *tally) {
 	end := highest(sound).Last
 	// A member that was not asked has no copy, so with its disk it shows that the chain never opened.
 	witnessed := slices.ContainsFunc(chain.Members, func(m cluster.Member) bool {
-		n := p.node(m.Node)
+		n := j.node(m.Node)
 		reported := slices.ContainsFunc(witnesses, func(c piece) bool { return c.from == n })
 		return n.hasDisk(m.Run) && (reported || !s.record.Config.Asks(m.Node))
 	})
@@ -126,10 +126,10 @@ func (p *Planner) weighUnsure(s *shard, t *tally) {
 	if chain.Epoch == 0 || chain.Epoch < end.Epoch || chain.Epoch.Generation() == s.record.Config.Epoch.Generation() {
 		// An added shard has always had memos. If none knows of an opening, it may rightly be empty. It then
 		// owns nothing, and a range that it was given all the same shows as lost.
-		unopened := int(s.id) >= p.settings.Shards && s.record.Config.Follows == 0
+		unopened := int(s.id) >= j.settings.Shards && s.record.Config.Follows == 0
 		witnessed = end.Seq > 0 || unopened
 	}
-	if witnessed && len(p.rivals(s, t)) == 0 {
+	if witnessed && len(j.rivals(s, t)) == 0 {
 		t.disks = sound
 	}
 }

@@ -9,6 +9,41 @@ import (
 	"example.com/catena/internal/membership/state"
 )
 
+// repairer gives an unsealed shard its next chain: it replaces faulty members, and moves the chain towards its home.
+// It hands a shard that has no full member left to the recoverer.
+type repairer struct {
+	*view
+	chooser   *chooser
+	keeper    *keeper
+	recoverer *recoverer
+
+	// steps are the planned epochs under way, and queue the shards that wait to take one.
+	steps []step
+	queue []*shard
+}
+
+// shardRepair is the repairer's part of a shard. A new record resets some of it: see noteStep.
+type shardRepair struct {
+	// faulty has a bit for each member that must go, and faultAt is when the
+	// latest of them was declared.
+	faulty  uint64
+	faultAt time.Duration
+	// courting lists the stand-ins that were asked for a heartbeat since then.
+	courting []*node
+	// scouts are the spare nodes whose links to the members have been checked in this epoch, oldest
+	// first. checkingSince is when the chain began to wait for checks, or zero.
+	scouts        []*node
+	checkingSince time.Duration
+	// splitAt is when cuts began to call for a chain within one rack, or zero.
+	splitAt time.Duration
+	// passedOver lists the nodes whose copies a recovery should rather do without. See passOver.
+	passedOver []*node
+	// missed lists the runs that were stuck in an epoch, until they move again.
+	missed []missedEpoch
+	// queued is set while the shard waits to take a step.
+	queued bool
+}
+
 // condition is what a member is worth to its chain.
 type condition int
 
@@ -40,23 +75,23 @@ type triage struct {
 	cuts [][2]*node
 }
 
-func (p *Planner) triage(s *shard) triage {
+func (j *repairer) triage(s *shard) triage {
 	t := triage{of: make([]condition, len(s.members))}
 	for i, m := range s.record.Config.Members {
-		t.of[i] = p.condition(s, s.members[i], m)
+		t.of[i] = j.condition(s, s.members[i], m)
 	}
 	connected := func(i int) bool { return t.of[i] == sound || t.of[i] == severed }
 	for i, n := range s.members {
-		for j, o := range s.members[:i] {
-			if connected(i) && connected(j) && (p.severed(s, n, o) || p.severed(s, o, n)) {
-				t.of[i], t.of[j], t.cuts = severed, severed, append(t.cuts, [2]*node{o, n})
+		for k, o := range s.members[:i] {
+			if connected(i) && connected(k) && (j.severed(s, n, o) || j.severed(s, o, n)) {
+				t.of[i], t.of[k], t.cuts = severed, severed, append(t.cuts, [2]*node{o, n})
 			}
 		}
 	}
 	return t
 }
 
-func (p *Planner) condition(s *shard, n *node, m cluster.Member) condition {
+func (j *repairer) condition(s *shard, n *node, m cluster.Member) condition {
 	switch {
 	case n.Peer != m.Peer || n.gone() || s.record.Alarmed(m.Node):
 		return lost
@@ -66,7 +101,7 @@ func (p *Planner) condition(s *shard, n *node, m cluster.Member) condition {
 		return unheard
 	case m.Role == cluster.Full && s.damaged(n):
 		return damaged
-	case p.stuck(s, n):
+	case j.stuck(s, n):
 		return stuck
 	case n.is(detect.Stalled):
 		return stalled
@@ -90,8 +125,8 @@ func (t *triage) hasFull(s *shard) bool {
 }
 
 // repair takes the next step for a shard that is not sealed.
-func (p *Planner) repair(s *shard) {
-	t := p.triage(s)
+func (j *repairer) repair(s *shard) {
+	t := j.triage(s)
 	var faulty uint64
 	for i, c := range t.of {
 		if c.fault() {
@@ -100,80 +135,80 @@ func (p *Planner) repair(s *shard) {
 	}
 	if faulty&^s.faulty != 0 {
 		s.endCourting()
-		s.faultAt, s.checkingSince = p.now, 0
+		s.faultAt, s.checkingSince = j.now, 0
 	}
 	if len(t.cuts) > 0 {
 		for _, n := range s.members {
-			p.detector.Alert(n.health)
+			j.detector.Alert(n.health)
 		}
 	}
 	s.faulty = faulty
-	p.noteStuck(s, &t)
+	j.noteStuck(s, &t)
 
 	config := &s.record.Config
 	switch {
 	case config.Epoch == 0:
-		p.found(s)
+		j.found(s)
 	case faulty != 0:
-		p.replace(s, &t)
-	case !config.Open && !p.narrow(s.members):
+		j.replace(s, &t)
+	case !config.Open && !j.narrow(s.members):
 	case slices.Contains(t.of, unheard):
-		p.bypass(s, &t)
+		j.bypass(s, &t)
 	default:
-		if d := p.choose(s, &t); d != nil {
-			p.improve(s, d.members)
+		if d := j.choose(s, &t); d != nil {
+			j.improve(s, d.members)
 		}
-		if p.whole(s) {
-			p.dropCopies(s)
+		if j.whole(s) {
+			j.keeper.dropCopies(s)
 		}
 	}
-	if p.narrow(s.members) {
+	if j.narrow(s.members) {
 		// An epoch can be narrow if it is older than the cluster's third rack.
-		p.keepCopies(s)
-		p.suspend(s)
+		j.keeper.keepCopies(s)
+		j.suspend(s)
 		return
 	}
-	p.open(s)
+	j.open(s)
 }
 
 // replace deals with a chain that has a fault.
-func (p *Planner) replace(s *shard, t *triage) {
+func (j *repairer) replace(s *shard, t *triage) {
 	if !t.hasFull(s) && s.record.LastOpenMembers() != nil {
-		p.giveUp(s, t)
+		j.giveUp(s, t)
 		return
 	}
-	if slices.ContainsFunc(s.courting, func(n *node) bool { return !p.answered(s, n) }) && p.until(s, s.faultAt+p.round()) {
+	if slices.ContainsFunc(s.courting, func(n *node) bool { return !j.answered(s, n) }) && j.until(s, s.faultAt+j.round()) {
 		return
 	}
 	for i, n := range s.members {
-		if t.of[i] == unheard && p.until(s, p.hopeFor(n)) {
+		if t.of[i] == unheard && j.until(s, j.hopeFor(n)) {
 			return
 		}
 	}
 	if !t.hasFull(s) {
-		p.found(s)
+		j.found(s)
 		return
 	}
-	if d := p.pastStall(s, t); d != nil {
-		p.leave(s, s.fullNodes(), d)
+	if d := j.pastStall(s, t); d != nil {
+		j.leave(s, s.fullNodes(), d)
 		return
 	}
 	epoch := s.record.Config.Epoch
-	switch d := p.choose(s, t); {
+	switch d := j.choose(s, t); {
 	case d == nil:
 	case d.anew:
-		p.leave(s, s.fullNodes(), d)
+		j.leave(s, s.fullNodes(), d)
 	default:
-		p.publish(s, d.members)
+		j.publish(s, d.members)
 	}
 	if s.record.Config.Epoch != epoch {
-		p.part(s, t.cuts)
+		j.part(s, t.cuts)
 	}
 }
 
 // bypass deals with a working chain of which the leader cannot reach a member. That one would not learn
 // of a planned change, so the chain goes on without it if a change is due and it loses no length.
-func (p *Planner) bypass(s *shard, t *triage) {
+func (j *repairer) bypass(s *shard, t *triage) {
 	with, rest := triage{of: slices.Clone(t.of)}, triage{of: slices.Clone(t.of)}
 	for i, n := range s.members {
 		if t.of[i] != unheard {
@@ -187,79 +222,79 @@ func (p *Planner) bypass(s *shard, t *triage) {
 	if !rest.hasFull(s) {
 		return
 	}
-	wanted := p.compose(s, &with)
+	wanted := j.compose(s, &with)
 	leaves := func(n *node) bool { return n.record.Draining || n.outOfRoom() || n.health.SaidToAil() }
 	if slices.Equal(wanted.members, s.record.Config.Members) && !slices.ContainsFunc(s.members, leaves) {
 		return
 	}
 	// Another node may become free at any time, which would not have the shard decided again.
-	p.retry(s, p.options.Patience/4)
-	if d := p.compose(s, &rest); !d.short() || d.length() > len(s.members) {
-		p.improve(s, d.members)
+	j.retry(s, j.options.Patience/4)
+	if d := j.compose(s, &rest); !d.short() || d.length() > len(s.members) {
+		j.improve(s, d.members)
 	}
 }
 
 // hopeFor returns until when a broken chain waits for a member out of contact.
-func (p *Planner) hopeFor(n *node) time.Duration {
+func (j *repairer) hopeFor(n *node) time.Duration {
 	if n.session == 0 {
-		return p.patience()
+		return j.patience()
 	}
-	return n.health.DueAt() + max(p.options.Silence, p.patience()/2)
+	return n.health.DueAt() + max(j.options.Silence, j.patience()/2)
 }
 
 // giveUp seals a chain with no full member to be had. One that is merely out of
 // reach gets some time, as its return is the quickest way back.
-func (p *Planner) giveUp(s *shard, t *triage) {
+func (j *repairer) giveUp(s *shard, t *triage) {
 	full := t.of[:len(s.record.Config.FullMembers())]
 	if slices.Contains(full, unheard) || slices.Contains(full, failed) {
-		witness := slices.ContainsFunc(p.nodesOf(s.record.LastOpenMembers()), func(n *node) bool { return n.inContact() })
-		if !witness || p.until(s, s.faultAt+p.patience()) {
+		witness := slices.ContainsFunc(j.nodesOf(s.record.LastOpenMembers()), func(n *node) bool { return n.inContact() })
+		if !witness || j.until(s, s.faultAt+j.patience()) {
 			return
 		}
 	}
-	p.seal(s)
+	j.recoverer.seal(s)
 }
 
 // publish starts an epoch with these members, if they are new, enough, in enough racks,
 // and have all answered since the last fault was declared.
-func (p *Planner) publish(s *shard, members []cluster.Member) {
-	narrow := p.narrow(p.nodesOf(members))
-	if narrow && p.racks.lackSecond {
+func (j *repairer) publish(s *shard, members []cluster.Member) {
+	narrow := j.narrow(j.nodesOf(members))
+	if narrow && j.racks.lackSecond {
 		// surveyRacks has the shard decided again.
 		return
 	}
-	if len(members) < p.settings.Replicas || narrow {
-		p.retry(s, p.options.Heartbeat)
+	if len(members) < j.settings.Replicas || narrow {
+		j.retry(s, j.options.Heartbeat)
 	}
-	tooFew := len(members) < p.settings.MinCopies || narrow
+	tooFew := len(members) < j.settings.MinCopies || narrow
 	if tooFew && countFull(members) > 0 {
-		p.setAside(s)
+		j.keeper.setAside(s)
 	}
 	if tooFew || slices.Equal(members, s.record.Config.Members) {
 		s.endCourting()
 		return
 	}
-	silent := slices.DeleteFunc(p.nodesOf(members), func(n *node) bool { return p.answered(s, n) })
+	silent := slices.DeleteFunc(j.nodesOf(members), func(n *node) bool { return j.answered(s, n) })
 	for _, n := range silent {
-		if p.await(s, n); !slices.Contains(s.members, n) && !slices.Contains(s.courting, n) {
+		if j.await(s, n); !slices.Contains(s.members, n) && !slices.Contains(s.courting, n) {
 			s.courting = append(s.courting, n)
 			n.courted++
 		}
 	}
 	if len(silent) > 0 {
-		p.retry(s, p.round())
+		j.retry(s, j.round())
 		return
 	}
 	s.endCourting()
-	p.set(s, nextEpoch(s.record, members))
+	j.set(s, nextEpoch(s.record, members))
 }
 
 // open records the current epoch as open, if its tail asks.
-func (p *Planner) open(s *shard) {
+func (j *repairer) open(s *shard) {
 	config := &s.record.Config
 	tail := len(config.FullMembers()) - 1
 	if !config.Open && tail >= 0 && s.claim(s.members[tail], config.Members[tail].Peer).WantOpen {
-		p.edit(s, func(r *state.ShardRecord) {
+		j.edit(s, func(r *state.ShardRecord) {
 			r.Config.Open, r.LastOpen = true, nil
 			r.Unsure, r.Rebuilt, r.AcceptLoss, r.Without = false, false, false, nil
 		})
@@ -267,28 +302,28 @@ func (p *Planner) open(s *shard) {
 }
 
 // severed reports whether a cannot reach b although both are alive.
-func (p *Planner) severed(s *shard, a, b *node) bool {
-	link := p.detector.Link(a.health, b.health, s.epochAt, s.stretch(2*p.options.Heartbeat))
+func (j *repairer) severed(s *shard, a, b *node) bool {
+	link := j.detector.Link(a.health, b.health, s.epochAt, s.stretch(2*j.options.Heartbeat))
 	switch {
-	case link.State != detect.Silent || p.until(s, link.ProvenAt):
+	case link.State != detect.Silent || j.until(s, link.ProvenAt):
 	case link.Awaits == b.health:
-		p.await(s, b)
+		j.await(s, b)
 	default:
-		p.await(s, a)
+		j.await(s, a)
 	}
 	return link.State == detect.Cut
 }
 
 // suspend ends the open epoch of a chain that must not or cannot go on. The next has the same
 // members, so that they stay full, and is never opened. A member that hears of it stops the chain.
-func (p *Planner) suspend(s *shard) {
+func (j *repairer) suspend(s *shard) {
 	if s.record.Config.Open {
-		p.set(s, nextEpoch(s.record, s.record.Config.Members))
+		j.set(s, nextEpoch(s.record, s.record.Config.Members))
 	}
 }
 
 // noteSwitch records the head's last freeze or thaw, unless its data has lost later ones. A head of release 0.5.0 gives no count.
-func (p *Planner) noteSwitch(s *shard) {
+func (j *repairer) noteSwitch(s *shard) {
 	if len(s.members) == 0 {
 		return
 	}
@@ -299,7 +334,7 @@ func (p *Planner) noteSwitch(s *shard) {
 		return
 	}
 	if head.Switches != known.Switches || frozen != known.LastFrozen || ceded != known.LastCeded {
-		p.edit(s, func(r *state.ShardRecord) {
+		j.edit(s, func(r *state.ShardRecord) {
 			r.Config.Switches, r.Config.LastFrozen, r.Config.LastCeded = head.Switches, frozen, ceded
 		})
 	}

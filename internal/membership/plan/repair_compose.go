@@ -10,7 +10,7 @@ import (
 
 // proposal is the member list of an epoch in the making.
 type proposal struct {
-	p       *Planner
+	job     *repairer
 	s       *shard
 	members []cluster.Member
 	// founding is set for a shard that has never been open. It is empty, so
@@ -25,8 +25,8 @@ type proposal struct {
 }
 
 // compose returns the chain that s should have next, which may be the one it has.
-func (p *Planner) compose(s *shard, t *triage) *proposal {
-	d := &proposal{p: p, s: s}
+func (j *repairer) compose(s *shard, t *triage) *proposal {
+	d := &proposal{job: j, s: s}
 	config := &s.record.Config
 	for i, m := range config.Members {
 		switch claim := s.claim(s.members[i], m.Peer); {
@@ -52,7 +52,7 @@ func (p *Planner) compose(s *shard, t *triage) *proposal {
 		if !t.of[i].ailing() || d.has(m.Node) || !d.short() {
 			continue
 		}
-		p.retry(s, p.options.Heartbeat)
+		j.retry(s, j.options.Heartbeat)
 		if t.of[i] == stalled && (m.Role == cluster.Full || !d.blockedBy(s.members[i])) {
 			d.add(m.Peer, m.Role)
 		}
@@ -74,18 +74,18 @@ func (d *proposal) keepFull(t *triage, such func(condition) bool) {
 }
 
 // found gives a shard that has never been open a fresh chain.
-func (p *Planner) found(s *shard) {
+func (j *repairer) found(s *shard) {
 	// The first placement probes every node at once, so answers may be slow. Without
 	// the wait, the few nodes that speak most often would be given all chains.
 	late := func(n *node) bool { return n.health.Expected() }
 	if s.record.Config.Epoch == 0 && slices.ContainsFunc(s.home, late) {
-		p.retry(s, p.round())
+		j.retry(s, j.round())
 		return
 	}
-	d := proposal{p: p, s: s, founding: true}
+	d := proposal{job: j, s: s, founding: true}
 	d.fill()
-	if !p.awaitsChecks(s, d.short() && d.checking) {
-		p.publish(s, d.finish())
+	if !j.awaitsChecks(s, d.short() && d.checking) {
+		j.publish(s, d.finish())
 	}
 }
 
@@ -96,11 +96,11 @@ func (d *proposal) add(peer cluster.Peer, role cluster.Role) {
 func (d *proposal) has(name cluster.NodeName) bool { return indexOf(d.members, name) >= 0 }
 
 // short reports whether the chain lacks a member or a rack.
-func (d *proposal) short() bool { return len(d.members) < d.p.settings.Replicas || d.narrow() }
+func (d *proposal) short() bool { return len(d.members) < d.job.settings.Replicas || d.narrow() }
 
 // urgent reports whether the chain is down to one full copy or none. Then it
 // waits for no grace period, back-off or throttle.
-func (d *proposal) urgent() bool { return countFull(d.members) < min(2, d.p.settings.Replicas) }
+func (d *proposal) urgent() bool { return countFull(d.members) < min(2, d.job.settings.Replicas) }
 
 // fill completes the chain. A newcomer may reach the members and no other node, so if
 // cuts leave the chain short, it is tried without each of up to f newcomers in turn.
@@ -108,12 +108,12 @@ func (d *proposal) fill() {
 	start := *d
 	start.members = slices.Clone(d.members)
 	d.fillInOrder()
-	for last, tries := *d, 1; last.short() && last.thwarted && tries < d.p.settings.Replicas; tries++ {
+	for last, tries := *d, 1; last.short() && last.thwarted && tries < d.job.settings.Replicas; tries++ {
 		i := slices.IndexFunc(last.members, func(m cluster.Member) bool { return !start.has(m.Node) })
 		if i < 0 {
 			return
 		}
-		start.out = append(slices.Clip(start.out), d.p.node(last.members[i].Node))
+		start.out = append(slices.Clip(start.out), d.job.node(last.members[i].Node))
 		last = start
 		last.members = slices.Clone(start.members)
 		last.fillInOrder()
@@ -164,10 +164,10 @@ func (d *proposal) admits(n *node) bool {
 	if !n.usable() || n.record.Draining || (n.health.Held || d.avoids(n)) && !d.needsWorse(n) || d.shuns(n) || d.s.wasStuck(n) {
 		return false
 	}
-	if others := d.p.nodesOf(d.members); d.eligible(n, others) && !d.p.doubts(d.s, n) {
+	if others := d.job.nodesOf(d.members); d.eligible(n, others) && !d.job.doubts(d.s, n) {
 		return d.mayCopy(n) && d.reach(n, others) == detect.Reached
 	}
-	d.p.retry(d.s, d.p.options.Patience/4)
+	d.job.retry(d.s, d.job.options.Patience/4)
 	return false
 }
 
@@ -179,13 +179,13 @@ func (d *proposal) mayCopy(n *node) bool {
 	case d.urgent():
 		return true
 	case d.s.lacksOnlyLog(n):
-		if d.s.faulty != 0 || d.p.exposed(d.s) || d.p.mayReturn(n) {
+		if d.s.faulty != 0 || d.job.exposed(d.s) || d.job.mayReturn(n) {
 			return true
 		}
-	case d.p.hasRoom(d.s, n):
+	case d.job.hasRoom(d.s, n):
 		return true
 	}
-	d.p.retry(d.s, d.p.options.Patience/4)
+	d.job.retry(d.s, d.job.options.Patience/4)
 	return false
 }
 
@@ -201,13 +201,13 @@ func (d *proposal) awaitsReturn() bool {
 	returns := func(n *node) bool {
 		return !isFull(d.members, n.Node) && d.s.lacksOnlyLog(n) && !d.s.damaged(n) && (d.has(n.Node) || d.checking && n.usable())
 	}
-	return slices.ContainsFunc(d.s.home, returns) && d.p.until(d.s, d.s.faultAt+hiccupPatience*d.p.options.Patience)
+	return slices.ContainsFunc(d.s.home, returns) && d.job.until(d.s, d.s.faultAt+hiccupPatience*d.job.options.Patience)
 }
 
 // doubts reports whether n may have failed along with a member of s. Machines
 // often fail together, and the leader knows it only of those that it has asked.
-func (p *Planner) doubts(s *shard, n *node) bool {
-	return !p.answered(s, n) && (n.health.Accused() || p.detector.Ignores(n.health) || s.faulty != 0 && len(s.courting) > 0 && p.now >= s.faultAt+p.round())
+func (j *repairer) doubts(s *shard, n *node) bool {
+	return !j.answered(s, n) && (n.health.Accused() || j.detector.Ignores(n.health) || s.faulty != 0 && len(s.courting) > 0 && j.now >= s.faultAt+j.round())
 }
 
 // finish decides the joiners' roles and the order.
@@ -215,15 +215,15 @@ func (d *proposal) finish() []cluster.Member {
 	urgent := d.urgent()
 	for i := range d.members {
 		switch m := &d.members[i]; {
-		case m.Role == cluster.Full || d.founding && !d.s.damaged(d.p.node(m.Node)):
+		case m.Role == cluster.Full || d.founding && !d.s.damaged(d.job.node(m.Node)):
 			m.Role = cluster.Full
-		case urgent && (m.Role == cluster.Joiner || !d.awaitsReturn()) || d.s.damaged(d.p.node(m.Node)):
+		case urgent && (m.Role == cluster.Joiner || !d.awaitsReturn()) || d.s.damaged(d.job.node(m.Node)):
 			m.Role = cluster.Joiner
 		case !d.s.record.IsHome(m.Node) && d.succeeds(*m):
 			m.Role = cluster.Joiner
 		case !d.s.record.IsHome(m.Node):
 			m.Role = cluster.StandIn
-		case m.Role == cluster.StandIn && d.mayCopy(d.p.node(m.Node)):
+		case m.Role == cluster.StandIn && d.mayCopy(d.job.node(m.Node)):
 			m.Role = cluster.Joiner
 		}
 	}
@@ -262,7 +262,7 @@ func (d *proposal) actingHead(full []cluster.Member) int {
 	if len(old) > 0 && slices.Contains(full, old[0]) {
 		return slices.Index(full, old[0])
 	}
-	nodes := d.p.nodesOf(full)
+	nodes := d.job.nodesOf(full)
 	best, lowest := 0, 0
 	for i, head := range nodes {
 		rest := without(nodes, head)
@@ -281,13 +281,24 @@ func (d *proposal) actingHead(full []cluster.Member) int {
 	return best
 }
 
-func (d *proposal) narrow() bool { return d.p.narrow(d.p.nodesOf(d.members)) }
+func (d *proposal) narrow() bool { return d.job.narrow(d.job.nodesOf(d.members)) }
 
 // spans reports whether m gives the chain its second rack, for new writes or for the full copies.
 func (d *proposal) spans(m cluster.Member) bool {
 	members := slices.DeleteFunc(slices.Clone(d.members), func(o cluster.Member) bool {
 		return m.Role == cluster.Full && o.Role != cluster.Full
 	})
-	nodes := d.p.nodesOf(members)
-	return !d.p.narrow(nodes) && d.p.narrow(without(nodes, d.p.node(m.Node)))
+	nodes := d.job.nodesOf(members)
+	return !d.job.narrow(nodes) && d.job.narrow(without(nodes, d.job.node(m.Node)))
+}
+
+// awaitsChecks reports whether s should wait for checks that are under way. In a large cluster some always are, so the wait is bounded.
+func (j *repairer) awaitsChecks(s *shard, checking bool) bool {
+	if !checking || s.checkingSince == 0 {
+		s.checkingSince = 0
+		if checking {
+			s.checkingSince = j.now
+		}
+	}
+	return checking && j.until(s, s.checkingSince+2*j.patience()+j.detector.Leeway())
 }

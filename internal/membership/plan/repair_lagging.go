@@ -12,7 +12,7 @@ func (d *proposal) shelter(full []cluster.Member) {
 	if len(full) < 3 {
 		return
 	}
-	keepsUp := func(m cluster.Member) bool { return !d.p.node(m.Node).health.Overworked() }
+	keepsUp := func(m cluster.Member) bool { return !d.job.node(m.Node).health.Overworked() }
 	tail := len(full) - 1
 	middle := full[1:tail]
 	for _, end := range [...]int{0, tail} {

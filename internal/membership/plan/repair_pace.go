@@ -22,54 +22,54 @@ type step struct {
 }
 
 // improve moves a chain with no fault towards its home, or queues it if too many steps are under way.
-func (p *Planner) improve(s *shard, members []cluster.Member) {
+func (j *repairer) improve(s *shard, members []cluster.Member) {
 	// The order of a home is not worth an epoch before all of it has joined, which it may never do.
 	if sameMembers(members, s.record.Config.Members) && slices.ContainsFunc(s.home, func(n *node) bool { return !slices.Contains(s.members, n) }) {
 		members = s.record.Config.Members
 	}
-	if len(p.steps) >= maxSteps && !p.exposed(s) && !slices.Equal(members, s.record.Config.Members) {
+	if j.atStepLimit() && !j.exposed(s) && !slices.Equal(members, s.record.Config.Members) {
 		if !s.queued {
 			s.queued = true
-			p.queue = append(p.queue, s)
+			j.queue = append(j.queue, s)
 		}
 		return
 	}
 	before, epoch := s.members, s.record.Config.Epoch
-	if p.publish(s, members); s.record.Config.Epoch == epoch {
+	if j.publish(s, members); s.record.Config.Epoch == epoch {
 		return
 	}
 	entrants := slices.DeleteFunc(slices.Clone(s.members), func(n *node) bool { return slices.Contains(before, n) })
 	for _, n := range entrants {
 		n.entering++
 	}
-	p.steps = append(p.steps, step{s, s.record.Config.Epoch, p.now, entrants})
+	j.steps = append(j.steps, step{s, s.record.Config.Epoch, j.now, entrants})
 }
 
 // exposed reports whether s has too few copies or racks to wait in the queue.
-func (p *Planner) exposed(s *shard) bool {
+func (j *repairer) exposed(s *shard) bool {
 	config := &s.record.Config
-	return len(config.Members) < p.settings.Replicas || len(config.FullMembers()) < min(2, p.settings.Replicas) || p.narrow(s.members)
+	return len(config.Members) < j.settings.Replicas || len(config.FullMembers()) < min(2, j.settings.Replicas) || j.narrow(s.members)
 }
 
 // pace ends the steps that are over or stuck, and lets as many queued shards go on.
-func (p *Planner) pace() {
-	p.steps = slices.DeleteFunc(p.steps, func(st step) bool {
+func (j *repairer) pace() {
+	j.steps = slices.DeleteFunc(j.steps, func(st step) bool {
 		config := &st.shard.record.Config
-		if config.Epoch == st.epoch && !config.Open && p.now-st.at < p.options.Patience+p.detector.Leeway() {
+		if config.Epoch == st.epoch && !config.Open && j.now-st.at < j.options.Patience+j.detector.Leeway() {
 			return false
 		}
 		for _, n := range st.entrants {
 			n.entering--
-			p.touchNode(n)
+			j.touchNode(n)
 		}
 		return true
 	})
-	released := min(len(p.queue), max(maxSteps-len(p.steps), 0))
-	for _, s := range p.queue[:released] {
+	released := min(len(j.queue), max(maxSteps-len(j.steps), 0))
+	for _, s := range j.queue[:released] {
 		s.queued = false
-		p.touch(s)
+		j.touch(s)
 	}
-	p.queue = p.queue[released:]
+	j.queue = j.queue[released:]
 }
 
 // mayReturn reports whether a node that needs only some log may enter one more
@@ -78,10 +78,13 @@ func (p *Planner) pace() {
 // been back, so that slow ones cannot keep the rest waiting for long. But if the
 // logs no longer reach back, each gap is a whole copy, and more would only swamp its disk.
 // They would also swamp a node that lags.
-func (p *Planner) mayReturn(n *node) bool {
-	gaps := p.options.Rebuilds
-	if !p.detector.Busy(n.health) && !n.health.Lags() {
-		gaps += int((p.now - n.welcomeAt) / (p.options.Patience / 2))
+func (j *repairer) mayReturn(n *node) bool {
+	gaps := j.options.Rebuilds
+	if !j.detector.Busy(n.health) && !n.health.Lags() {
+		gaps += int((j.now - n.welcomeAt) / (j.options.Patience / 2))
 	}
 	return n.entering == 0 && n.load.copying < gaps
 }
+
+// atStepLimit reports whether a further planned epoch would have to queue.
+func (j *repairer) atStepLimit() bool { return len(j.steps) >= maxSteps }

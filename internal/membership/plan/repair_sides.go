@@ -21,7 +21,7 @@ type side uint64
 func (k side) has(i int) bool { return k&(1<<i) != 0 }
 
 // sides returns those worth trying, best first: each member's largest, all but one or two members, and each member alone.
-func (p *Planner) sides(s *shard, t *triage) []side {
+func (j *repairer) sides(s *shard, t *triage) []side {
 	var all side
 	for i, c := range t.of {
 		if c == sound || c == severed {
@@ -34,10 +34,10 @@ func (p *Planner) sides(s *shard, t *triage) []side {
 			continue
 		}
 		largest, nodes := side(1)<<i, []*node{n}
-		for j, o := range s.members {
-			sides = append(sides, all&^(1<<i|1<<j))
-			if j != i && all.has(j) && !o.cutFrom(nodes) {
-				largest, nodes = largest|1<<j, append(nodes, o)
+		for k, o := range s.members {
+			sides = append(sides, all&^(1<<i|1<<k))
+			if k != i && all.has(k) && !o.cutFrom(nodes) {
+				largest, nodes = largest|1<<k, append(nodes, o)
 			}
 		}
 		sides = append(sides, largest, 1<<i)
@@ -50,7 +50,7 @@ func (p *Planner) sides(s *shard, t *triage) []side {
 				guilt += n.health.Guilt()
 			}
 		}
-		return []int{-p.worth(s, k), -bits.OnesCount64(uint64(k)), guilt, -int(bits.Reverse64(uint64(k)) >> 1)}
+		return []int{-j.worth(s, k), -bits.OnesCount64(uint64(k)), guilt, -int(bits.Reverse64(uint64(k)) >> 1)}
 	}
 	slices.SortFunc(sides, func(a, b side) int { return slices.Compare(rank(a), rank(b)) })
 	return slices.Compact(sides)
@@ -58,17 +58,17 @@ func (p *Planner) sides(s *shard, t *triage) []side {
 
 // worth counts a side's full members. Those that the leader hears best count before all others, since each
 // further step of the chain has to reach them.
-func (p *Planner) worth(s *shard, k side) (worth int) {
+func (j *repairer) worth(s *shard, k side) (worth int) {
 	fewest := math.Inf(1)
 	for _, n := range s.fullNodes() {
 		if n.inContact() {
-			fewest = min(fewest, p.detector.HoldUps(n.health))
+			fewest = min(fewest, j.detector.HoldUps(n.health))
 		}
 	}
 	for i, n := range s.fullNodes() {
 		switch {
 		case !k.has(i):
-		case p.detector.HoldUps(n.health) > 2*fewest:
+		case j.detector.HoldUps(n.health) > 2*fewest:
 			worth++
 		default:
 			worth += len(s.members)
@@ -90,20 +90,20 @@ func (d *proposal) side() (k side) {
 // confinesTooSoon reports whether the proposal leaves all racks but one at the first sign of a cut. If that is a loss between racks, a
 // chain on the side far from the leader can hardly be changed again. Only the heartbeats tell which side that is, and they need a moment.
 func (d *proposal) confinesTooSoon() bool {
-	p, s := d.p, d.s
-	if distinct(p.nodesOf(d.members), rackOf) > 1 || distinct(s.fullNodes(), rackOf) == 1 {
+	j, s := d.job, d.s
+	if distinct(j.nodesOf(d.members), rackOf) > 1 || distinct(s.fullNodes(), rackOf) == 1 {
 		return false
 	}
 	// A link that flaps must not start the wait anew each time.
-	if s.splitAt == 0 || p.now-s.splitAt > p.options.MaxBackoff {
-		s.splitAt = p.now
+	if s.splitAt == 0 || j.now-s.splitAt > j.options.MaxBackoff {
+		s.splitAt = j.now
 	}
-	return p.until(s, s.splitAt+p.options.Patience)
+	return j.until(s, s.splitAt+j.options.Patience)
 }
 
 // proposeSide returns the chain to build on one side, or nil if that is not known to hold together or has no full member.
-func (p *Planner) proposeSide(s *shard, t *triage, k side) (_ *proposal, checking bool) {
-	only, among := triage{of: slices.Clone(t.of)}, proposal{p: p, s: s}
+func (j *repairer) proposeSide(s *shard, t *triage, k side) (_ *proposal, checking bool) {
+	only, among := triage{of: slices.Clone(t.of)}, proposal{job: j, s: s}
 	var kept []*node
 	for i, n := range s.members {
 		switch {
@@ -119,7 +119,7 @@ func (p *Planner) proposeSide(s *shard, t *triage, k side) (_ *proposal, checkin
 		return nil, false
 	}
 	// The spare nodes are checked meanwhile.
-	d := p.compose(s, &only)
+	d := j.compose(s, &only)
 	if among.checking || countFull(d.members) == 0 {
 		return nil, among.checking
 	}
@@ -127,10 +127,10 @@ func (p *Planner) proposeSide(s *shard, t *triage, k side) (_ *proposal, checkin
 }
 
 // choose returns the next chain of s, which may be the present one or too short to publish, or nil while s waits for checks.
-func (p *Planner) choose(s *shard, t *triage) *proposal {
-	best := &proposal{p: p, s: s, thwarted: true}
+func (j *repairer) choose(s *shard, t *triage) *proposal {
+	best := &proposal{job: j, s: s, thwarted: true}
 	if len(t.cuts) == 0 {
-		if best = p.compose(s, t); !best.short() || !best.checking && !best.thwarted {
+		if best = j.compose(s, t); !best.short() || !best.checking && !best.thwarted {
 			s.checkingSince = 0
 			return best
 		}
@@ -138,19 +138,19 @@ func (p *Planner) choose(s *shard, t *triage) *proposal {
 	// hope is the most worth of a side that may yet be filled up.
 	checking, hope := best.checking, 0
 	if checking {
-		hope = p.worth(s, best.side())
+		hope = j.worth(s, best.side())
 	}
-	for _, k := range p.sides(s, t) {
-		d, pending := p.proposeSide(s, t, k)
+	for _, k := range j.sides(s, t) {
+		d, pending := j.proposeSide(s, t, k)
 		switch {
-		case d != nil && !d.short() && hope > p.worth(s, k) && p.awaitsChecks(s, true):
+		case d != nil && !d.short() && hope > j.worth(s, k) && j.awaitsChecks(s, true):
 			return nil
 		case d != nil && !d.short() && len(t.cuts) > 0 && d.confinesTooSoon():
 			return nil
 		case d != nil && !d.short():
 			return d
 		case pending:
-			checking, hope = true, max(hope, p.worth(s, k))
+			checking, hope = true, max(hope, j.worth(s, k))
 		}
 		if d != nil && d.length() > best.length() {
 			best = d
@@ -158,13 +158,13 @@ func (p *Planner) choose(s *shard, t *triage) *proposal {
 	}
 	if s.faulty == 0 {
 		if best.short() && best.thwarted && !checking {
-			return cmp.Or(p.crossing(s, best), best)
+			return cmp.Or(j.crossing(s, best), best)
 		}
 		return best
 	}
-	elsewhere, pending := p.elsewhere(s, best, s.fullNodes())
+	elsewhere, pending := j.elsewhere(s, best, s.fullNodes())
 	// A cut may be mere slowness, which is better than a short chain or a seal.
-	if p.awaitsChecks(s, elsewhere == nil && pending || checking) || len(t.cuts) > 0 && p.until(s, s.faultAt+p.patience()) {
+	if j.awaitsChecks(s, elsewhere == nil && pending || checking) || len(t.cuts) > 0 && j.until(s, s.faultAt+j.patience()) {
 		return nil
 	}
 	return cmp.Or(elsewhere, best)
@@ -172,17 +172,17 @@ func (p *Planner) choose(s *shard, t *triage) *proposal {
 
 // crossing returns a chain that copies s to a node whose side can be filled up, if one reaches
 // a member of the short chain. A copy that is under way is waited for, since its node may be such a one.
-func (p *Planner) crossing(s *shard, short *proposal) *proposal {
+func (j *repairer) crossing(s *shard, short *proposal) *proposal {
 	if !sameMembers(short.members, s.record.Config.FullMembers()) {
 		return nil
 	}
 	for _, n := range slices.Concat(s.home, s.scouts) {
-		if short.has(n.Node) || !n.welcome() || s.wasStuck(n) || p.fit(s, n) >= cluster.Filling {
+		if short.has(n.Node) || !n.welcome() || s.wasStuck(n) || j.fit(s, n) >= cluster.Filling {
 			continue
 		}
 		for i, m := range short.members {
-			d, source := &proposal{p: p, s: s, members: []cluster.Member{m}}, s.members[i:i+1]
-			if !d.eligible(n, source) || d.reach(n, source) != detect.Reached || p.chainOn(s, n).short() {
+			d, source := &proposal{job: j, s: s, members: []cluster.Member{m}}, s.members[i:i+1]
+			if !d.eligible(n, source) || d.reach(n, source) != detect.Reached || j.chainOn(s, n).short() {
 				continue
 			}
 			d.add(n.Peer, cluster.Joiner)
@@ -196,8 +196,8 @@ func (p *Planner) crossing(s *shard, short *proposal) *proposal {
 }
 
 // chainOn returns the chain that s would have if n had its only full copy.
-func (p *Planner) chainOn(s *shard, n *node) *proposal {
-	d := &proposal{p: p, s: s, anew: true, founding: s.record.Config.Recovery == nil && s.record.LastOpenMembers() == nil}
+func (j *repairer) chainOn(s *shard, n *node) *proposal {
+	d := &proposal{job: j, s: s, anew: true, founding: s.record.Config.Recovery == nil && s.record.LastOpenMembers() == nil}
 	d.add(n.Peer, cluster.Full)
 	d.fill()
 	d.finish()
@@ -206,28 +206,28 @@ func (p *Planner) chainOn(s *shard, n *node) *proposal {
 
 // length is that of a chain that may take writes, and otherwise zero.
 func (d *proposal) length() int {
-	if len(d.members) < d.p.settings.MinCopies || d.narrow() {
+	if len(d.members) < d.job.settings.MinCopies || d.narrow() {
 		return 0
 	}
-	return min(len(d.members), d.p.settings.Replicas)
+	return min(len(d.members), d.job.settings.Replicas)
 }
 
 // elsewhere returns a longer chain than this one on a copy that is not among full, if one is known to hold together.
 // That takes a seal, which may show that the other copies are not enough. So each node is passed over only once.
-func (p *Planner) elsewhere(s *shard, than *proposal, full []*node) (best *proposal, checking bool) {
+func (j *repairer) elsewhere(s *shard, than *proposal, full []*node) (best *proposal, checking bool) {
 	if !slices.ContainsFunc(full, func(n *node) bool { return s.turn(n) == 0 && n.inContact() }) {
 		return nil, false
 	}
-	for _, n := range p.lookUp(s.record.Holders()) {
+	for _, n := range j.lookUp(s.record.Holders()) {
 		if slices.Contains(full, n) || s.turn(n) > 0 || !n.usable() || s.record.Barred(n.Node) || s.damaged(n) {
 			continue
 		}
-		d := p.chainOn(s, n)
+		d := j.chainOn(s, n)
 		if checking = checking || d.checking; d.length() > than.length() {
 			best, than = d, d
 		}
 	}
-	if best != nil && best.short() && checking && p.awaitsChecks(s, true) {
+	if best != nil && best.short() && checking && j.awaitsChecks(s, true) {
 		return nil, true
 	}
 	return best, checking
@@ -235,24 +235,24 @@ func (p *Planner) elsewhere(s *shard, than *proposal, full []*node) (best *propo
 
 // pastStall returns a chain on the other copies if the only full members have stalled or stuck for good, and a
 // former one is up with its disk. If the others lack something, the recovery waits for the same disk as the chain did.
-func (p *Planner) pastStall(s *shard, t *triage) *proposal {
+func (j *repairer) pastStall(s *shard, t *triage) *proposal {
 	works := func(c condition) bool { return c <= unheard || c == leaving || c == severed }
 	wasFull := func(m cluster.Member) bool {
-		n := p.node(m.Node)
+		n := j.node(m.Node)
 		return m.Role == cluster.Full && n.usable() && n.hasDisk(m.Run)
 	}
 	if slices.ContainsFunc(t.of[:len(s.fullNodes())], works) || !slices.ContainsFunc(s.record.Former, wasFull) ||
-		p.until(s, s.faultAt+hiccupPatience*p.patience()) {
+		j.until(s, s.faultAt+hiccupPatience*j.patience()) {
 		return nil
 	}
-	d, _ := p.elsewhere(s, &proposal{p: p, s: s}, s.fullNodes())
+	d, _ := j.elsewhere(s, &proposal{job: j, s: s}, s.fullNodes())
 	return d
 }
 
 // leave gives up the full members of s for the chain that elsewhere has found.
-func (p *Planner) leave(s *shard, full []*node, d *proposal) {
+func (j *repairer) leave(s *shard, full []*node, d *proposal) {
 	if d.founding {
-		p.publish(s, d.members)
+		j.publish(s, d.members)
 		return
 	}
 	// Those that the new chain would have as joiners are not cut off from it. One must be passed over, or nothing would change.
@@ -264,33 +264,33 @@ func (p *Planner) leave(s *shard, full []*node, d *proposal) {
 		s.passOver(n)
 	}
 	// Any other copy on their side may have entries that never committed, which the assembler would try to fetch.
-	chain := p.nodesOf(d.members)
-	for _, n := range p.lookUp(s.record.Holders()) {
+	chain := j.nodesOf(d.members)
+	for _, n := range j.lookUp(s.record.Holders()) {
 		if s.turn(n) == 0 && !slices.Contains(full, n) && !d.has(n.Node) && (n.cutFrom(chain) || n.unreachable(chain)) {
 			s.passOver(n)
 		}
 	}
-	p.seal(s)
+	j.recoverer.seal(s)
 }
 
 // buildOn starts a chain on the copy that a recovery has assembled, unless its node is cut off.
-func (p *Planner) buildOn(s *shard, assembler cluster.Peer) {
-	d := &proposal{p: p, s: s}
+func (j *repairer) buildOn(s *shard, assembler cluster.Peer) {
+	d := &proposal{job: j, s: s}
 	d.add(assembler, cluster.Full)
 	d.fill()
 	d.finish()
 	if d.short() && (d.checking || d.thwarted) {
-		full := []*node{p.node(assembler.Node)}
-		elsewhere, pending := p.elsewhere(s, d, full)
-		if p.awaitsChecks(s, elsewhere == nil && pending || d.checking) {
+		full := []*node{j.node(assembler.Node)}
+		elsewhere, pending := j.elsewhere(s, d, full)
+		if j.awaitsChecks(s, elsewhere == nil && pending || d.checking) {
 			return
 		}
 		if elsewhere != nil {
-			p.leave(s, full, elsewhere)
+			j.leave(s, full, elsewhere)
 			return
 		}
 	}
-	p.publish(s, d.members)
+	j.publish(s, d.members)
 }
 
 // passOver puts n last among the nodes that may assemble s, until an epoch opens.
@@ -300,13 +300,13 @@ func (s *shard) passOver(n *node) { s.passedOver = append(without(s.passedOver, 
 func (s *shard) turn(n *node) int { return slices.Index(s.passedOver, n) + 1 }
 
 // part records the cuts that a new epoch or seal has ended, against the end that is out of the chain.
-func (p *Planner) part(s *shard, cuts [][2]*node) {
+func (j *repairer) part(s *shard, cuts [][2]*node) {
 	for _, ends := range cuts {
 		if slices.Contains(s.members, ends[0]) {
 			slices.Reverse(ends[:])
 		}
 		if !slices.Contains(s.members, ends[0]) {
-			p.detector.Part(ends[0].health, ends[1].health)
+			j.detector.Part(ends[0].health, ends[1].health)
 		}
 	}
 }

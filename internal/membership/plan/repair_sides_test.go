@@ -26,7 +26,7 @@ func TestAShortChainCrossesACutWhateverItsOrder(t *testing.T) {
 	s, members := w.planner.shards[0], slices.Clone(w.config(0).Members)
 	for range 2 {
 		slices.Reverse(members)
-		next := w.planner.crossing(s, &proposal{p: w.planner, s: s, members: members})
+		next := w.planner.repairer.crossing(s, &proposal{job: &w.planner.repairer, s: s, members: members})
 		w.want(next != nil && next.has(bridge.Node), "%v does not cross to %s", members, bridge.Node)
 	}
 }

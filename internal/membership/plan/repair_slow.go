@@ -13,20 +13,20 @@ import (
 // The chain works meanwhile, so this is no
 // fault: it waits for a sound node, and never leaves fewer than two full copies, or one rack of them.
 func (d *proposal) dropSlow() {
-	p := d.p
+	j := d.job
 	for _, m := range slices.Backward(slices.Clone(d.members)) {
-		if n := p.node(m.Node); !n.is(detect.Slow) && !d.farFromChain(n) {
+		if n := j.node(m.Node); !n.is(detect.Slow) && !d.farFromChain(n) {
 			continue
 		}
 		// Another node may become free at any time, which would not have the shard decided again.
-		p.retry(d.s, p.options.Patience/4)
-		rest := proposal{p: p, s: d.s, members: slices.DeleteFunc(slices.Clone(d.members), func(o cluster.Member) bool { return o == m })}
+		j.retry(d.s, j.options.Patience/4)
+		rest := proposal{job: j, s: d.s, members: slices.DeleteFunc(slices.Clone(d.members), func(o cluster.Member) bool { return o == m })}
 		if countFull(rest.members) < 2 || m.Role == cluster.Full && d.spans(m) {
 			continue
 		}
 		if rest.short() {
 			n := rest.spare()
-			if n == nil || !n.welcome() || n.outOfRoom() || p.doubts(d.s, n) || rest.farFromChain(n) {
+			if n == nil || !n.welcome() || n.outOfRoom() || j.doubts(d.s, n) || rest.farFromChain(n) {
 				continue
 			}
 			rest.add(n.Peer, cluster.StandIn)

@@ -37,7 +37,7 @@ func pacedWorld(t *testing.T, nodes, racks, shards int, options Options) *world 
 }
 
 func (w *world) info(m *machine) NodeInfo {
-	infos := w.planner.Nodes()
+	infos := w.planner.Status.Nodes()
 	return infos[slices.IndexFunc(infos, func(n NodeInfo) bool { return n.Name == m.Node })]
 }
 
@@ -179,7 +179,7 @@ func TestSlownessCostsNoCopyThatAChainNeeds(t *testing.T) {
 	w := pacedWorld(t, 3, 3, 4, Options{})
 	setPace(paceOf(cluster.Sync, 0.05), w.machines[0])
 	w.run(time.Minute)
-	e := w.planner.Explain(0)
+	e := w.planner.Status.Explain(0)
 	w.want(w.epochs() == 0 && e.Whole && w.info(w.machines[0]).State == cluster.NodeSlow, "with no spare: %d epochs, %+v", w.epochs(), e)
 
 	w = pacedWorld(t, 9, 9, 1, Options{})

@@ -30,7 +30,7 @@ func (s *shard) took(i int) bool {
 
 // stuck reports whether n, which is in contact, says so, or has had its time to take the epoch of s.
 // While no member has taken it, the cause is not one member's.
-func (p *Planner) stuck(s *shard, n *node) bool {
+func (j *repairer) stuck(s *shard, n *node) bool {
 	if n.health.Stuck(s.id) {
 		return true
 	}
@@ -41,26 +41,26 @@ func (p *Planner) stuck(s *shard, n *node) bool {
 	for i := range s.members {
 		taken = taken || s.took(i)
 	}
-	limit := s.stretch(p.patience()) + p.detector.Leeway()
+	limit := s.stretch(j.patience()) + j.detector.Leeway()
 	if s.record.LastOpenMembers() == nil {
 		limit *= foundingPatience
 	}
-	if !taken || p.until(s, s.epochAt+limit) {
+	if !taken || j.until(s, s.epochAt+limit) {
 		return false
 	}
 	// Reports come before heartbeats, so only a later heartbeat shows that there was none.
-	due := max(s.epochAt, n.health.SteadyAt(), p.lastOpening(n, s.epochAt)) + limit
-	if n.health.HeardAt() < due && !p.until(s, due) {
-		p.await(s, n)
+	due := max(s.epochAt, n.health.SteadyAt(), j.lastOpening(n, s.epochAt)) + limit
+	if n.health.HeardAt() < due && !j.until(s, due) {
+		j.await(s, n)
 	}
 	return n.health.HeardAt() >= due
 }
 
 // lastOpening returns when a chain of n last opened an epoch that was published by then.
 // A node that is merely busy keeps working those off.
-func (p *Planner) lastOpening(n *node, publishedBy time.Duration) (at time.Duration) {
+func (j *repairer) lastOpening(n *node, publishedBy time.Duration) (at time.Duration) {
 	for _, id := range n.shards {
-		if s := p.shards[id]; s.record.Config.Open && s.epochAt <= publishedBy && slices.Contains(s.members, n) {
+		if s := j.shards[id]; s.record.Config.Open && s.epochAt <= publishedBy && slices.Contains(s.members, n) {
 			at = max(at, s.stepAt)
 		}
 	}
@@ -69,18 +69,18 @@ func (p *Planner) lastOpening(n *node, publishedBy time.Duration) (at time.Durat
 
 // noteStuck remembers the stuck members, and forgets the runs that have moved since.
 // One without a copy has nothing to report under, so it is tried again after a while.
-func (p *Planner) noteStuck(s *shard, t *triage) {
+func (j *repairer) noteStuck(s *shard, t *triage) {
 	s.missed = slices.DeleteFunc(s.missed, func(m missedEpoch) bool {
-		n := p.node(m.peer.Node)
+		n := j.node(m.peer.Node)
 		r, reported := s.report(n)
 		if n.Peer != m.peer || r.Epoch >= m.epoch {
 			return true
 		}
-		return (!reported || r.Erased) && !p.until(s, m.at+p.options.MaxBackoff)
+		return (!reported || r.Erased) && !j.until(s, m.at+j.options.MaxBackoff)
 	})
 	for i, n := range s.members {
 		if t.of[i] == stuck && !s.took(i) && !s.wasStuck(n) {
-			s.missed = append(s.missed, missedEpoch{n.Peer, s.record.Config.Epoch, p.now})
+			s.missed = append(s.missed, missedEpoch{n.Peer, s.record.Config.Epoch, j.now})
 		}
 	}
 }

@@ -44,7 +44,7 @@ func TestAStaleCopyIsNotTakenForAnotherHistory(t *testing.T) {
 	}
 	w.rebuild(Attestation{Nodes: 4})
 	w.run(time.Minute)
-	w.want(w.planner.Explain(0).Available, "a shard with one history waits: %s", w.planner.Explain(0).Problem)
+	w.want(w.planner.Status.Explain(0).Available, "a shard with one history waits: %s", w.planner.Status.Explain(0).Problem)
 }
 
 // Each of two rebuilds heard one of the nodes, and the higher history's table no longer reaches back to where they parted.

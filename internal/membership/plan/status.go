@@ -13,6 +13,23 @@ import (
 	"example.com/catena/internal/membership/state"
 )
 
+// Status tells an operator what the other jobs are doing, and what they wait for. It changes no record.
+type Status struct {
+	*view
+	chooser   *chooser
+	repairer  *repairer
+	recoverer *recoverer
+	placer    *placer
+	balancer  *balancer
+	registrar *Registrar
+}
+
+// shardStatus is the part of a shard that only Status uses.
+type shardStatus struct {
+	// toldAt is the beginning of the last Stoppage that was returned.
+	toldAt time.Duration
+}
+
 // Explanation says how a shard is doing.
 type Explanation struct {
 	// Available is set if the shard takes writes, as far as the service knows.
@@ -60,24 +77,24 @@ type NodeInfo struct {
 }
 
 // Nodes describes the nodes in the map, sorted by name.
-func (p *Planner) Nodes() []NodeInfo {
+func (j *Status) Nodes() []NodeInfo {
 	var infos []NodeInfo
-	for _, r := range p.state.NodesAfter(0) {
-		infos = p.AppendNode(infos, r.Name)
+	for _, r := range j.state.NodesAfter(0) {
+		infos = j.AppendNode(infos, r.Name)
 	}
 	slices.SortFunc(infos, func(a, b NodeInfo) int { return cmp.Compare(a.Name, b.Name) })
 	return infos
 }
 
 // AppendNode adds the description of one node, if it is in the map.
-func (p *Planner) AppendNode(infos []NodeInfo, name cluster.NodeName) []NodeInfo {
-	n, record := p.nodes[name], p.state.Node(name)
+func (j *Status) AppendNode(infos []NodeInfo, name cluster.NodeName) []NodeInfo {
+	n, record := j.nodes[name], j.state.Node(name)
 	if n == nil || record == nil || record.Removed {
 		return infos
 	}
-	info := NodeInfo{NodeRecord: *record, Replicas: n.load.members, Why: p.why(n), Obstacle: p.obstacle(n), SlowCause: n.slowCause(), Disk: n.disk}
+	info := NodeInfo{NodeRecord: *record, Replicas: n.load.members, Why: j.why(n), Obstacle: j.obstacle(n), SlowCause: n.slowCause(), Disk: n.disk}
 	if !n.gone() {
-		info.NeededBy = len(p.needing(n))
+		info.NeededBy = len(j.needing(n))
 	}
 	if n.inContact() {
 		info.Knows, info.Level = n.Knows, n.Levels.InForce
@@ -85,7 +102,7 @@ func (p *Planner) AppendNode(infos []NodeInfo, name cluster.NodeName) []NodeInfo
 	return append(infos, info)
 }
 
-func (p *Planner) why(n *node) string {
+func (j *Status) why(n *node) string {
 	switch {
 	case n.gone():
 		return "its disk was declared destroyed"
@@ -101,7 +118,7 @@ func (p *Planner) why(n *node) string {
 		return fmt.Sprintf("its disk has not answered for %v", n.health.DiskWait().Round(10*time.Millisecond))
 	case n.is(detect.Leaving):
 		return "it is shutting down"
-	case n.record.Draining && len(p.needing(n)) > 0:
+	case n.record.Draining && len(j.needing(n)) > 0:
 		return "it is being drained"
 	case n.record.Draining:
 		return "it is drained, and can be removed"
@@ -110,34 +127,34 @@ func (p *Planner) why(n *node) string {
 	case n.health.Held && n.health.Unproven():
 		return "its disk has stalled, and it joins no chain until that is quick again"
 	case n.health.Held:
-		return fmt.Sprintf("it has failed lately, and joins no chain for %v", p.detector.HeldFor(n.health).Round(100*time.Millisecond))
+		return fmt.Sprintf("it has failed lately, and joins no chain for %v", j.detector.HeldFor(n.health).Round(100*time.Millisecond))
 	case n.hasSlowLink():
 		return n.whySlowLink()
 	case n.lowOnRoom():
 		return whyNoRoom(&n.disk)
 	}
-	return p.whyContested(n)
+	return j.whyContested(n)
 }
 
 // Explain says in plain words what is wrong with a shard, and which nodes it
 // waits for. It describes the Change in flight as if it had been applied.
-func (p *Planner) Explain(id cluster.ShardID) Explanation {
-	if int(id) >= len(p.shards) {
+func (j *Status) Explain(id cluster.ShardID) Explanation {
+	if int(id) >= len(j.shards) {
 		return Explanation{Problem: "there is no such shard"}
 	}
-	s := p.shards[id]
+	s := j.shards[id]
 	var e Explanation
 	switch config := &s.record.Config; {
 	case config.Epoch == 0:
-		wanted := max(cmp.Or(p.options.FirstNodes, p.settings.Replicas), p.settings.MinCopies)
-		e.note("not placed yet: %d nodes are up, and %d are expected", len(p.welcomeNodes()), wanted)
-		p.explainWaitForRack(s, p.welcomeNodes(), &e)
+		wanted := max(cmp.Or(j.options.FirstNodes, j.settings.Replicas), j.settings.MinCopies)
+		e.note("not placed yet: %d nodes are up, and %d are expected", len(j.welcomeNodes()), wanted)
+		j.explainWaitForRack(s, j.welcomeNodes(), &e)
 	case config.Recovery != nil:
-		p.explainRecovery(s, &e)
+		j.explainRecovery(s, &e)
 	default:
-		p.explainChain(s, &e)
+		j.explainChain(s, &e)
 	}
-	p.explainKept(s, &e)
+	j.explainKept(s, &e)
 	s.explainForfeits(&e)
 	return e
 }
@@ -170,8 +187,8 @@ var faultWords = [...]string{
 	lost:    "has restarted or lost its copy",
 }
 
-func (p *Planner) explainChain(s *shard, e *Explanation) {
-	r, t := s.record, p.triage(s)
+func (j *Status) explainChain(s *shard, e *Explanation) {
+	r, t := s.record, j.repairer.triage(s)
 	e.Available = r.Config.Open
 	for i, m := range r.Config.Members {
 		switch n, c := s.members[i], t.of[i]; {
@@ -192,31 +209,31 @@ func (p *Planner) explainChain(s *shard, e *Explanation) {
 		}
 	}
 	s.explainRefusals(e)
-	p.explainCuts(s, &t, e)
-	p.explainRacks(s, &t, e)
-	e.Whole = e.Available && p.whole(s)
+	j.explainCuts(s, &t, e)
+	j.explainRacks(s, &t, e)
+	e.Whole = e.Available && j.whole(s)
 	if !r.Config.Open {
 		e.note("epoch %d is not open yet", r.Config.Epoch)
 	}
-	if len(s.members) < p.settings.Replicas {
-		e.note("the chain has %d of %d members, and no other node can join", len(s.members), p.settings.Replicas)
+	if len(s.members) < j.settings.Replicas {
+		e.note("the chain has %d of %d members, and no other node can join", len(s.members), j.settings.Replicas)
 	}
-	if s.faulty != 0 && t.hasFull(s) && p.usableNodes() < p.settings.MinCopies {
-		e.note("fewer than the %d nodes of min-copies are up", p.settings.MinCopies)
+	if s.faulty != 0 && t.hasFull(s) && j.usableNodes() < j.settings.MinCopies {
+		e.note("fewer than the %d nodes of min-copies are up", j.settings.MinCopies)
 	}
 	for _, n := range s.home {
 		if _, away := s.record.AbsenceOf(n.Node); away && !e.Whole && !slices.Contains(s.members, n) && !n.gone() {
-			left := p.graceLeft(s, n).Round(time.Second)
+			left := j.placer.graceLeft(s, n).Round(time.Second)
 			e.note("waiting for %s, whose copy is rebuilt elsewhere after %v", e.waitFor(n), left)
 		}
 	}
 }
 
 // usableNodes counts the usable nodes, up to MinCopies.
-func (p *Planner) usableNodes() int {
+func (j *Status) usableNodes() int {
 	count := 0
-	for _, n := range p.ring {
-		if n.usable() && count < p.settings.MinCopies {
+	for _, n := range j.ring {
+		if n.usable() && count < j.settings.MinCopies {
 			count++
 		}
 	}
@@ -224,8 +241,8 @@ func (p *Planner) usableNodes() int {
 }
 
 // whyContested names another process that asks for n's name, if one does.
-func (p *Planner) whyContested(n *node) string {
-	switch others := p.claiming(n); {
+func (j *Status) whyContested(n *node) string {
+	switch others := j.registrar.claiming(n); {
 	case len(others) == 0:
 		return ""
 	case n.hasDisk(others[0].run):
@@ -236,11 +253,11 @@ func (p *Planner) whyContested(n *node) string {
 }
 
 // Access returns a shard's access, as its head last reported it.
-func (p *Planner) Access(id cluster.ShardID) cluster.Access { return p.shards[id].access }
+func (j *Status) Access(id cluster.ShardID) cluster.Access { return j.shards[id].access }
 
 // Backlog returns the archive that a shard's head last reported to be behind.
-func (p *Planner) Backlog(id cluster.ShardID) (archive string, behind bool) {
-	if s := p.shards[id]; len(s.members) > 0 {
+func (j *Status) Backlog(id cluster.ShardID) (archive string, behind bool) {
+	if s := j.shards[id]; len(s.members) > 0 {
 		head, _ := s.report(s.members[0])
 		return head.Archive, head.Backlog
 	}
@@ -248,25 +265,46 @@ func (p *Planner) Backlog(id cluster.ShardID) (archive string, behind bool) {
 }
 
 // Unchecked returns cluster.Report.Unchecked, as the shard's head last reported it.
-func (p *Planner) Unchecked(id cluster.ShardID) string { return p.shards[id].unchecked }
+func (j *Status) Unchecked(id cluster.ShardID) string { return j.shards[id].unchecked }
 
 // Rivals returns the nodes of one history, if a shard waits for a choice between two.
-func (p *Planner) Rivals(id cluster.ShardID) []cluster.NodeName {
-	s := p.shards[id]
+func (j *Status) Rivals(id cluster.ShardID) []cluster.NodeName {
+	s := j.shards[id]
 	if recovery := s.record.Config.Recovery; recovery == nil || recovery.Assembly != nil {
 		return nil
 	}
-	return namesOf(p.rivalsUp(s, p.tally(s)))
+	return namesOf(j.recoverer.rivalsUp(s, j.recoverer.tally(s)))
 }
 
 // Irreplaceable reports whether a node is short of room, and would stay in all its chains if its disk were full.
 // Its heads then have no reason to hold writes back.
-func (p *Planner) Irreplaceable(name cluster.NodeName) bool {
-	n := p.nodes[name]
+func (j *Status) Irreplaceable(name cluster.NodeName) bool {
+	n := j.nodes[name]
 	return n != nil && n.lowOnRoom() && !slices.ContainsFunc(n.shards, func(id cluster.ShardID) bool {
-		s := p.shards[id]
-		d, i := proposal{p: p, s: s, members: s.record.Config.Members}, slices.Index(s.members, n)
+		s := j.shards[id]
+		d, i := proposal{job: j.repairer, s: s, members: s.record.Config.Members}, slices.Index(s.members, n)
 		// A chain that has just let the node go may not have told it yet.
 		return i < 0 && (s.changed || !s.record.Config.Open) || i >= 0 && d.relievedOf(i) != nil
 	})
+}
+
+// LostRanges returns the hashes that no shard owns. It names none while a range may be between two owners, or a table is not certain.
+func (j *Status) LostRanges() []cluster.HashRange {
+	var owned []cluster.Ownership
+	var founded cluster.Hash
+	for _, s := range j.shards {
+		config := &s.record.Config
+		known := config.Open && s.claim(s.members[0], config.Members[0].Peer).Epoch == config.Epoch
+		if !known || config.Spell.Moving() || s.access == cluster.Surveying || s.access.LacksRestore() {
+			return nil
+		}
+		table := config.Ranges
+		if int(s.id) < j.settings.Shards {
+			founding := cluster.Owners{Founders: j.settings.Shards}.At(founded)
+			table, founded = cluster.Latest([]cluster.RangeTable{table, {founding}}), founding.Last+1
+		}
+		owned = append(owned, slices.DeleteFunc(slices.Clone(table), func(o cluster.Ownership) bool { return o.Shard != s.id })...)
+	}
+	lost, _ := cluster.Unowned(owned, cluster.AllHashes) // a range with two owners is not lost
+	return lost
 }

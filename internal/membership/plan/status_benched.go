@@ -9,10 +9,10 @@ import (
 // Benched returns the node that a shard does without only because it has held the chain up, if the shard lacks nothing else.
 // That node is in contact, in the run in which it was a full member, and has its copy. The chain has its length, so every
 // write is still on as many disks, and it has another full member for any that stops.
-func (p *Planner) Benched(id cluster.ShardID) cluster.NodeName {
-	s := p.shards[id]
-	full, replicas := s.fullNodes(), p.settings.Replicas
-	if len(s.members) != replicas || len(full) != replicas-1 || len(full) < 2 || p.narrow(full) {
+func (j *Status) Benched(id cluster.ShardID) cluster.NodeName {
+	s := j.shards[id]
+	full, replicas := s.fullNodes(), j.settings.Replicas
+	if len(s.members) != replicas || len(full) != replicas-1 || len(full) < 2 || j.narrow(full) {
 		return ""
 	}
 	away := slices.DeleteFunc(slices.Clone(s.home), func(n *node) bool { return slices.Contains(full, n) })

@@ -6,9 +6,9 @@ import (
 )
 
 // explainRacks says where the copies of a chain are, if that is in too few racks.
-func (p *Planner) explainRacks(s *shard, t *triage, e *Explanation) {
-	e.Crowded = distinct(s.members, rackOf) < min(len(s.members), p.racks.wanted)
-	if full := s.fullNodes(); len(full) > 1 && p.narrow(full) {
+func (j *Status) explainRacks(s *shard, t *triage, e *Explanation) {
+	e.Crowded = distinct(s.members, rackOf) < min(len(s.members), j.racks.wanted)
+	if full := s.fullNodes(); len(full) > 1 && j.narrow(full) {
 		e.OneRack = true
 		e.note("all its full copies are in %s", rackPhrase(full))
 	}
@@ -21,22 +21,22 @@ func (p *Planner) explainRacks(s *shard, t *triage, e *Explanation) {
 			left = without(left, s.members[i])
 		}
 	}
-	p.explainWaitForRack(s, left, e)
+	j.explainWaitForRack(s, left, e)
 }
 
 // explainWaitForRack says so if these nodes cannot form a chain for want of a second
 // rack. Too few nodes are the plainer reason, so it leaves that case to others.
-func (p *Planner) explainWaitForRack(s *shard, nodes []*node, e *Explanation) {
-	if !p.narrow(nodes) || p.usableNodes() < p.settings.MinCopies {
+func (j *Status) explainWaitForRack(s *shard, nodes []*node, e *Explanation) {
+	if !j.narrow(nodes) || j.usableNodes() < j.settings.MinCopies {
 		return
 	}
-	d := proposal{p: p, s: s}
-	widens := func(n *node) bool { return !p.narrowWith(n, nodes) && d.eligible(n, nodes) }
-	if p.racks.lackSecond || !slices.ContainsFunc(p.ring, widens) {
+	d := proposal{job: j.repairer, s: s}
+	widens := func(n *node) bool { return !j.narrowWith(n, nodes) && d.eligible(n, nodes) }
+	if j.racks.lackSecond || !slices.ContainsFunc(j.ring, widens) {
 		e.NeedsRack = true
 		e.note("a chain needs two racks, and no node outside %s can join: start one in another rack", rackPhrase(nodes))
-		if p.racks.unknown > 0 {
-			e.note("each of the %d nodes that are absent since the rebuild counts as a rack, until it returns or is removed", p.racks.unknown)
+		if j.racks.unknown > 0 {
+			e.note("each of the %d nodes that are absent since the rebuild counts as a rack, until it returns or is removed", j.racks.unknown)
 		}
 	}
 }
@@ -55,7 +55,7 @@ func rackPhrase(nodes []*node) string {
 }
 
 // explainCutOff names the nodes that cannot join these for a cut, and reports whether there are any.
-func (p *Planner) explainCutOff(s *shard, nodes []*node, e *Explanation) (found bool) {
+func (j *Status) explainCutOff(s *shard, nodes []*node, e *Explanation) (found bool) {
 	for _, n := range nodes {
 		var far []string
 		for _, o := range slices.Concat(s.home, s.scouts) {
@@ -72,8 +72,8 @@ func (p *Planner) explainCutOff(s *shard, nodes []*node, e *Explanation) (found 
 }
 
 // explainCuts names the cuts that keep a chain short, or its home nodes out.
-func (p *Planner) explainCuts(s *shard, t *triage, e *Explanation) {
-	if len(t.cuts) > 0 || !p.whole(s) {
-		p.explainCutOff(s, s.members, e)
+func (j *Status) explainCuts(s *shard, t *triage, e *Explanation) {
+	if len(t.cuts) > 0 || !j.whole(s) {
+		j.explainCutOff(s, s.members, e)
 	}
 }

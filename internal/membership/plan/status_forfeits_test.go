@@ -13,6 +13,6 @@ func TestTheAdviceForAForfeitNamesANodeWithoutAnAlarm(t *testing.T) {
 	chain := w.chain(0)
 	w.report(chain[0], cluster.Report{Epoch: w.config(0).Epoch, Forfeited: &cluster.RangeTable{{HashRange: cluster.AllHashes, Shard: 1, Since: 1}}})
 	w.planner.edit(w.planner.shards[0], func(r *state.ShardRecord) { r.Aside = []cluster.NodeName{chain[0].Node} })
-	problem := w.planner.Explain(0).Problem
+	problem := w.planner.Status.Explain(0).Problem
 	w.want(strings.Contains(problem, "catena discard "+string(chain[1].Node)), "the status says: %s", problem)
 }

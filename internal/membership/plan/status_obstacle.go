@@ -10,7 +10,7 @@ import (
 
 // obstacle says why n's drain does not end, or why it is not given its share.
 // What needs an operator comes first, then a wait for a turn, then a change that is under way.
-func (p *Planner) obstacle(n *node) string {
+func (j *Status) obstacle(n *node) string {
 	if !n.record.Draining {
 		if n.passedOver && !n.lowOnRoom() && n.welcome() {
 			return "it has too little room for another shard and its merge, so it holds less than its share"
@@ -18,23 +18,23 @@ func (p *Planner) obstacle(n *node) string {
 		return ""
 	}
 	var queued, unsettled string
-	for _, s := range p.needing(n) {
+	for _, s := range j.needing(n) {
 		switch id := s.id; {
-		case !slices.Contains(s.members, n) || !p.homeMayChange(s):
-			if problem := p.whyUnsettled(s); unsettled == "" && problem != "" {
+		case !slices.Contains(s.members, n) || !j.balancer.homeMayChange(s):
+			if problem := j.whyUnsettled(s); unsettled == "" && problem != "" {
 				unsettled = fmt.Sprintf("its drain waits for shard %d: %s", id, problem)
 			}
-		case p.detector.Overloaded():
+		case j.detector.Overloaded():
 			return "its drain waits until the cluster is no longer overloaded"
 		default:
-			to := p.pickHome(s, without(s.home, n))
+			to := j.chooser.pickHome(s, without(s.home, n))
 			if to == nil {
 				return fmt.Sprintf("its drain waits, since no other node can take shard %d now: add a node, or bring one back", id)
 			}
-			if p.fit(s, to) >= cluster.Filling {
+			if j.fit(s, to) >= cluster.Filling {
 				return fmt.Sprintf("its drain waits, since no other node has room for shard %d (%s) and its merge: add space or a node", id, sizeText(s.sizeOn(n)))
 			}
-			if ahead := p.copyAhead(s, to); queued == "" && ahead != "" {
+			if ahead := j.copyAhead(s, to); queued == "" && ahead != "" {
 				queued = fmt.Sprintf("its drain waits to move shard %d to %s, behind %s", id, to.Node, ahead)
 			}
 		}
@@ -43,18 +43,18 @@ func (p *Planner) obstacle(n *node) string {
 }
 
 // whyUnsettled says why s is not at home and healthy. A chain has no problem while it waits for a successor to join.
-func (p *Planner) whyUnsettled(s *shard) string {
-	if problem := p.Explain(s.id).Problem; problem != "" {
+func (j *Status) whyUnsettled(s *shard) string {
+	if problem := j.Explain(s.id).Problem; problem != "" {
 		return problem
 	}
 	for _, n := range s.home {
 		if slices.Contains(s.members, n) {
 			continue
 		}
-		if why := p.why(n); why != "" {
+		if why := j.why(n); why != "" {
 			return fmt.Sprintf("%s has yet to join, and %s", n.Node, why)
 		}
-		if ahead := p.copyAhead(s, n); ahead != "" {
+		if ahead := j.copyAhead(s, n); ahead != "" {
 			return fmt.Sprintf("%s has yet to join, behind %s", n.Node, ahead)
 		}
 		return fmt.Sprintf("%s has yet to join", n.Node)
@@ -63,13 +63,13 @@ func (p *Planner) whyUnsettled(s *shard) string {
 }
 
 // copyAhead names a copy that keeps n from starting one of s, if the throttle does.
-func (p *Planner) copyAhead(s *shard, n *node) string {
-	busy := p.bottleneck(s, n)
+func (j *Status) copyAhead(s *shard, n *node) string {
+	busy := j.bottleneck(s, n)
 	if busy == nil {
 		return ""
 	}
 	for _, id := range busy.shards {
-		other := p.shards[id]
+		other := j.shards[id]
 		feeds := busy != n && slices.Contains(other.fullNodes(), busy)
 		for i, joiner := range other.members {
 			if other.copies(i) && (feeds || joiner == n) {

@@ -16,13 +16,13 @@ type Stoppage struct {
 }
 
 // Stoppages returns up to so many that have lasted at least that long, and each only once.
-func (p *Planner) Stoppages(least time.Duration, most int) (found []Stoppage) {
-	for _, s := range p.shards {
+func (j *Status) Stoppages(least time.Duration, most int) (found []Stoppage) {
+	for _, s := range j.shards {
 		config, since := &s.record.Config, max(s.epochAt, s.faultAt)
-		if config.Open && s.faulty == 0 || p.now-since < least || since <= s.toldAt || config.Recovery != nil || s.record.LastOpenMembers() == nil {
+		if config.Open && s.faulty == 0 || j.now-since < least || since <= s.toldAt || config.Recovery != nil || s.record.LastOpenMembers() == nil {
 			continue
 		}
-		stoppage := Stoppage{Shard: s.id, For: p.now - since, Problem: p.Explain(s.id).Problem}
+		stoppage := Stoppage{Shard: s.id, For: j.now - since, Problem: j.Explain(s.id).Problem}
 		for i, n := range s.members {
 			if !s.took(i) {
 				stoppage.NotTakenBy = append(stoppage.NotTakenBy, n.Node)

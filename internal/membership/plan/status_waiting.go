@@ -7,10 +7,10 @@ import (
 )
 
 // Missed returns the nodes that this leader has lost, and that have a part in a shard which takes no writes.
-func (p *Planner) Missed() (names []cluster.NodeName) {
-	for _, n := range p.ring {
+func (j *Status) Missed() (names []cluster.NodeName) {
+	for _, n := range j.ring {
 		stopped := func(id cluster.ShardID) bool {
-			s := p.shards[id]
+			s := j.shards[id]
 			return !s.record.Config.Open || s.faulty != 0 || n.health.State.Down() && slices.Contains(s.members, n)
 		}
 		if n.health.State.Gone() && slices.ContainsFunc(n.shards, stopped) {
@@ -21,8 +21,8 @@ func (p *Planner) Missed() (names []cluster.NodeName) {
 }
 
 // explainKept names the nodes whose copies must stay as they are, and each word of an operator that stands.
-func (p *Planner) explainKept(s *shard, e *Explanation) {
-	for _, n := range p.lookUp(s.record.Config.Late) {
+func (j *Status) explainKept(s *shard, e *Explanation) {
+	for _, n := range j.lookUp(s.record.Config.Late) {
 		if !n.gone() && !s.record.Alarmed(n.Node) && s.claim(n, n.Peer).Holdings == nil {
 			e.note("it was recovered without %s, whose copy is checked when it returns", n.Node)
 		}
@@ -54,7 +54,7 @@ func (p *Planner) explainKept(s *shard, e *Explanation) {
 	}
 }
 
-func (p *Planner) explainRecovery(s *shard, e *Explanation) {
+func (j *Status) explainRecovery(s *shard, e *Explanation) {
 	switch {
 	case !s.record.Unsure:
 		e.note("no full member stayed up")
@@ -63,20 +63,20 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 		e.note("the rebuilt membership service cannot tell which of its chains was the last")
 	}
 	if a := s.record.Config.Recovery.Assembly; a != nil {
-		if n := p.node(a.Assembler.Node); p.assembled(s) {
+		if n := j.node(a.Assembler.Node); j.assembled(s) {
 			e.note("%s has a full copy again", n.Node)
-			if p.explainCutOff(s, []*node{n}, e) {
+			if j.explainCutOff(s, []*node{n}, e) {
 				return
 			}
-			if p.explainWaitForRack(s, []*node{n}, e); !e.NeedsRack {
-				e.note("it waits for the %d nodes of min-copies", p.settings.MinCopies)
+			if j.explainWaitForRack(s, []*node{n}, e); !e.NeedsRack {
+				e.note("it waits for the %d nodes of min-copies", j.settings.MinCopies)
 			}
 		} else {
 			e.note("%s is assembling a copy up to entry %v", e.waitFor(n), a.End)
 		}
 		return
 	}
-	t := p.tally(s)
+	t := j.recoverer.tally(s)
 	_, obstacle := t.assemble(s)
 	absent := slices.Clone(t.unreported)
 	for _, c := range t.pieces {
@@ -88,7 +88,7 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 		e.Lapsed = true
 		e.note("an operator's word has lapsed, since it was given for %s, and the shard would now go on from less, or from another history", historyNamed(r.Reach))
 	}
-	if p.explainRivals(s, t, e) {
+	if j.explainRivals(s, t, e) {
 		return
 	}
 	if obstacle != noObstacle && e.noteNoRoom(t, absent) {
@@ -111,7 +111,7 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 		}
 		return
 	case noDisk:
-		e.note("every member of the last open epoch has lost its disk: %s", e.waitFor(p.nodesOf(s.record.LastOpen)...))
+		e.note("every member of the last open epoch has lost its disk: %s", e.waitFor(j.nodesOf(s.record.LastOpen)...))
 	case rolledBack:
 		e.note("the members' disks are older than writes that were committed")
 	case gap:
@@ -122,7 +122,7 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 	if len(absent) > 0 {
 		e.note("%s may have what is missing", e.waitFor(absent...))
 	}
-	if s.record.AcceptLoss && len(t.expected) == 0 && t.salvage(s) == nil && p.blank(s) == nil {
+	if s.record.AcceptLoss && len(t.expected) == 0 && t.salvage(s) == nil && j.recoverer.blank(s) == nil {
 		e.note("the loss is accepted, but no node that is up is free to drop its copy: start one with an empty folder and a new name")
 		return
 	}
@@ -130,8 +130,8 @@ func (p *Planner) explainRecovery(s *shard, e *Explanation) {
 }
 
 // explainRivals says which nodes have which history, and reports whether that is what s waits for.
-func (p *Planner) explainRivals(s *shard, t *tally, e *Explanation) bool {
-	rivals := p.rivals(s, t)
+func (j *Status) explainRivals(s *shard, t *tally, e *Explanation) bool {
+	rivals := j.recoverer.rivals(s, t)
 	if len(rivals) == 0 || !s.record.Unsure || s.record.AcceptLoss {
 		return false
 	}

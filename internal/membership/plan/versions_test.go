@@ -72,7 +72,7 @@ func (s *versionedShard) rebuild() {
 	p, r := NewPlanner(state.NewState("empty", s.binding.Settings), Options{}, 0), survivor("a", s.binding, 1)
 	r.Memos[0].Highest = s.record.Config.Epoch
 	_ = p.Register(0, r)
-	change, err := p.Rebuild(Attestation{Nodes: 1}, s.random.Uint32())
+	change, err := p.Rebuilder.Rebuild(Attestation{Nodes: 1}, s.random.Uint32())
 	if err != nil {
 		s.Fatal(err)
 	}

@@ -11,17 +11,17 @@ import (
 // maxDoublings bounds how far a shard's failed epochs stretch its time-outs.
 const maxDoublings = 4
 
-func (p *Planner) newDetector(now time.Duration) *detect.Detector {
-	return detect.New(p.options.Detection, detect.Cluster{
-		Expected: p.options.FirstNodes, Tolerated: p.settings.Replicas - 1, PartedFor: p.options.StandInGrace,
-		Neighbours: p.neighbours, Whole: p.allWhole, Changed: func(name cluster.NodeName) { p.noteState(p.nodes[name]) },
+func (v *view) newDetector(now time.Duration) *detect.Detector {
+	return detect.New(v.options.Detection, detect.Cluster{
+		Expected: v.options.FirstNodes, Tolerated: v.settings.Replicas - 1, PartedFor: v.options.StandInGrace,
+		Neighbours: v.neighbours, Whole: v.allWhole, Changed: func(name cluster.NodeName) { v.noteState(v.nodes[name]) },
 	}, now)
 }
 
-func (p *Planner) neighbours(name cluster.NodeName) (others []*detect.Node) {
-	n := p.nodes[name]
+func (v *view) neighbours(name cluster.NodeName) (others []*detect.Node) {
+	n := v.nodes[name]
 	for _, id := range n.shards {
-		if s := p.shards[id]; s.record.Config.Index(n.Peer) >= 0 {
+		if s := v.shards[id]; s.record.Config.Index(n.Peer) >= 0 {
 			for _, m := range without(s.members, n) {
 				// A member that has restarted watches nobody in this chain.
 				if s.record.Config.Index(m.Peer) >= 0 {
@@ -34,16 +34,16 @@ func (p *Planner) neighbours(name cluster.NodeName) (others []*detect.Node) {
 }
 
 // noteState has all the node's shards decided again.
-func (p *Planner) noteState(n *node) {
+func (v *view) noteState(n *node) {
 	if !n.wasWelcome {
-		n.welcomeAt = p.now
+		n.welcomeAt = v.now
 	}
 	n.wasWelcome = n.welcome()
-	n.unwelcome.note(p.clock, !n.welcome())
-	n.unfit.note(p.clock, !n.is(detect.Up) || n.health.Unproven())
-	p.enrol(n)
-	p.save(n)
-	p.touchNode(n)
+	n.unwelcome.note(v.clock, !n.welcome())
+	n.unfit.note(v.clock, !n.is(detect.Up) || n.health.Unproven())
+	v.enrol(n)
+	v.save(n)
+	v.touchNode(n)
 }
 
 func (n *node) is(state detect.State) bool { return n.health.State == state }
@@ -73,7 +73,7 @@ func (n *node) farFrom(others []*node) bool {
 // cutOff reports whether a cut that has parted n from another node still stands.
 func (n *node) cutOff() bool { return n.health.CutOff() }
 
-func (p *Planner) patience() time.Duration { return p.detector.Patience() }
+func (v *view) patience() time.Duration { return v.detector.Patience() }
 
 // stretch doubles d for each epoch or seal of s in a row, after the second, that
 // has not opened. However slow its nodes are, one is then left alone long enough.
@@ -81,6 +81,6 @@ func (s *shard) stretch(d time.Duration) time.Duration {
 	return d << min(max(s.unopened-2, 0), maxDoublings)
 }
 
-func (p *Planner) allWhole(name cluster.NodeName) bool {
-	return !slices.ContainsFunc(p.node(name).shards, func(id cluster.ShardID) bool { return !p.whole(p.shards[id]) })
+func (v *view) allWhole(name cluster.NodeName) bool {
+	return !slices.ContainsFunc(v.node(name).shards, func(id cluster.ShardID) bool { return !v.whole(v.shards[id]) })
 }

@@ -150,7 +150,7 @@ func TestSlownessNeverShortensAChain(t *testing.T) {
 	w.machines[0].stalledAt = w.now
 	w.run(time.Minute)
 	w.want(w.epochs() == 0, "%d new epochs", w.epochs())
-	e := w.planner.Explain(0)
+	e := w.planner.Status.Explain(0)
 	w.want(!e.Available && slices.Equal(e.WaitsFor, []cluster.NodeName{"n0000"}), "explained as %+v", e)
 	w.add("rack3")
 	w.await(time.Second, "the spare takes over", func() bool { return w.places(w.machines[0]) == 0 })
@@ -175,7 +175,7 @@ func TestChainShortensToMinCopiesAndGrowsBack(t *testing.T) {
 	w.want(len(w.chain(0)) == 2 && w.commitAt[0] == w.now, "chain is %v", w.config(0).Members)
 	w.kill(w.machines[1])
 	w.run(5 * time.Second)
-	w.want(len(w.chain(0)) == 2 && !w.planner.Explain(0).Available, "chain is %v", w.config(0).Members)
+	w.want(len(w.chain(0)) == 2 && !w.planner.Status.Explain(0).Available, "chain is %v", w.config(0).Members)
 	w.start(w.machines[0])
 	w.start(w.machines[1])
 	w.awaitWhole(time.Second)

@@ -24,11 +24,6 @@ type node struct {
 	// listedCopies is set by a session's first heartbeat, which comes with or after a report
 	// of every copy. Until then a missing report does not show that a copy is gone.
 	listedCopies bool
-	// claimants have lately been refused the name, and presence is what the last knock at its holder's address showed.
-	claimants []claimant
-	presence  cluster.Presence
-	// clones is nil until this leader finds one.
-	clones []cluster.RunID
 	// outdated is set if the node was last turned away for its program.
 	outdated bool
 
@@ -48,11 +43,12 @@ type node struct {
 	shards []cluster.ShardID
 	load   load
 	calls  map[cluster.ShardID]cluster.Calls
-	mark   int
-	// linked has a bit for each node of the current pick that shares a chain with this one.
-	linked uint64
 	// heavy is set while it is to give some of its burden away.
 	heavy bool
+
+	// Each of these belongs to one job.
+	nodeChoice
+	nodeClaims
 }
 
 // load counts a node's places, in homes and in chains.
@@ -66,25 +62,25 @@ type load struct {
 	copying, feeding int
 }
 
-func (p *Planner) node(name cluster.NodeName) *node {
-	n := p.nodes[name]
+func (v *view) node(name cluster.NodeName) *node {
+	n := v.nodes[name]
 	if n == nil {
-		n = &node{health: p.detector.Add(name)}
+		n = &node{health: v.detector.Add(name)}
 		n.Node = name
-		p.nodes[name] = n
-		p.ring = slices.Insert(p.ring, p.random.IntN(len(p.ring)+1), n)
+		v.nodes[name] = n
+		v.ring = slices.Insert(v.ring, v.random.IntN(len(v.ring)+1), n)
 	}
 	return n
 }
 
 // adopt takes in a committed record.
-func (p *Planner) adopt(r *state.NodeRecord) {
-	n := p.node(r.Name)
+func (v *view) adopt(r *state.NodeRecord) {
+	n := v.node(r.Name)
 	ordered := r.Draining != n.record.Draining || r.Destroyed != n.record.Destroyed || r.Removed != n.record.Removed
 	if n.record.Destroyed && !r.Destroyed {
-		p.touchReported(n)
+		v.touchReported(n)
 	}
-	n.record, p.restart.reviewed = *r, false
+	n.record, v.restart.reviewed = *r, false
 	if r.Removed && r.Run == n.Run {
 		n.session = 0
 	}
@@ -94,36 +90,36 @@ func (p *Planner) adopt(r *state.NodeRecord) {
 			// A folder may hold records with any spelling.
 			Rack: cluster.PlaceName(r.Rack), Host: cluster.PlaceName(r.Host),
 		}
-		p.detector.Recall(n.health, cluster.Node{Run: n.Run, Rack: n.Rack, State: r.State})
+		v.detector.Recall(n.health, cluster.Node{Run: n.Run, Rack: n.Rack, State: r.State})
 	}
 	if ordered {
-		p.detector.Judge(n.health)
-		p.noteState(n)
+		v.detector.Judge(n.health)
+		v.noteState(n)
 	}
-	p.enrol(n)
-	p.save(n)
+	v.enrol(n)
+	v.save(n)
 }
 
 // save has n's record checked against the view at the next Plan.
-func (p *Planner) save(n *node) {
+func (v *view) save(n *node) {
 	if !n.unsaved {
 		n.unsaved = true
-		p.unsaved = append(p.unsaved, n)
+		v.unsaved = append(v.unsaved, n)
 	}
 }
 
-func (p *Planner) touchNode(n *node) {
-	p.unbalanced = true
+func (v *view) touchNode(n *node) {
+	v.unbalanced = true
 	for _, id := range n.shards {
-		p.touch(p.shards[id])
+		v.touch(v.shards[id])
 	}
 }
 
 // touchReported has every shard decided again of which n has reported a copy. No record may name it any more.
-func (p *Planner) touchReported(n *node) {
-	for _, s := range p.shards {
+func (v *view) touchReported(n *node) {
+	for _, s := range v.shards {
 		if _, reported := s.report(n); reported {
-			p.touch(s)
+			v.touch(s)
 		}
 	}
 }
@@ -174,8 +170,8 @@ func (n *node) welcome() bool { return n.usable() && !n.health.Held && !n.record
 func (n *node) hasDisk(run cluster.RunID) bool { return slices.Contains(n.Runs, run) }
 
 // registered returns peer's node, or nil if peer is not its registered run.
-func (p *Planner) registered(peer cluster.Peer) *node {
-	if n := p.nodes[peer.Node]; n != nil && n.session > 0 && n.Run == peer.Run {
+func (v *view) registered(peer cluster.Peer) *node {
+	if n := v.nodes[peer.Node]; n != nil && n.session > 0 && n.Run == peer.Run {
 		return n
 	}
 	return nil
@@ -183,10 +179,10 @@ func (p *Planner) registered(peer cluster.Peer) *node {
 
 // needing returns the shards that cannot do without n yet: those in whose chains it is, those that
 // must look at its copy, and those that are not whole and of which it may hold a piece.
-func (p *Planner) needing(n *node) (shards []*shard) {
+func (v *view) needing(n *node) (shards []*shard) {
 	for _, id := range n.shards {
-		s := p.shards[id]
-		if r := s.record; slices.Contains(s.members, n) || r.Barred(n.Node) || !p.whole(s) && slices.Contains(r.Holders(), n.Node) {
+		s := v.shards[id]
+		if r := s.record; slices.Contains(s.members, n) || r.Barred(n.Node) || !v.whole(s) && slices.Contains(r.Holders(), n.Node) {
 			shards = append(shards, s)
 		}
 	}
@@ -194,13 +190,13 @@ func (p *Planner) needing(n *node) (shards []*shard) {
 }
 
 // listed returns the node that has this name in the map, or nil.
-func (p *Planner) listed(name cluster.NodeName) *node {
-	if n := p.nodes[name]; n != nil && n.record.Name != "" && !n.record.Removed {
+func (v *view) listed(name cluster.NodeName) *node {
+	if n := v.nodes[name]; n != nil && n.record.Name != "" && !n.record.Removed {
 		return n
 	}
 	return nil
 }
 
-func (p *Planner) welcomeNodes() []*node {
-	return slices.DeleteFunc(slices.Clone(p.ring), func(n *node) bool { return !n.welcome() })
+func (v *view) welcomeNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(v.ring), func(n *node) bool { return !n.welcome() })
 }

@@ -14,15 +14,15 @@ type awaiting struct {
 }
 
 // await asks n, and has s decided again when it answers.
-func (p *Planner) await(s *shard, n *node) {
-	if p.detector.Ask(n.health); !slices.Contains(n.awaited, s) {
+func (v *view) await(s *shard, n *node) {
+	if v.detector.Ask(n.health); !slices.Contains(n.awaited, s) {
 		n.awaited = append(n.awaited, s)
 	}
 }
 
-func (p *Planner) heard(n *node) {
+func (v *view) heard(n *node) {
 	for _, s := range n.awaited {
-		p.touch(s)
+		v.touch(s)
 	}
 	n.awaited = n.awaited[:0]
 }
@@ -35,13 +35,13 @@ func (s *shard) endCourting() {
 }
 
 // round is how long the nodes that are alive need to answer.
-func (p *Planner) round() time.Duration { return p.options.Heartbeat * 6 / 5 }
+func (v *view) round() time.Duration { return v.options.Heartbeat * 6 / 5 }
 
 // answered reports whether n has been heard lately enough to be named in the
 // next epoch of s: after a fault, since that was declared.
-func (p *Planner) answered(s *shard, n *node) bool {
+func (v *view) answered(s *shard, n *node) bool {
 	if s.faulty != 0 {
 		return n.health.HeardAt() > s.faultAt
 	}
-	return p.detector.Fresh(n.health) || slices.Contains(s.members, n)
+	return v.detector.Fresh(n.health) || slices.Contains(s.members, n)
 }

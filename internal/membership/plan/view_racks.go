@@ -27,27 +27,27 @@ type racks struct {
 
 // surveyRacks has every shard decided again if the racks have changed, since
 // a chain may be waiting for a node that it does not name.
-func (p *Planner) surveyRacks() {
+func (v *view) surveyRacks() {
 	unknown := 0
-	for _, n := range p.ring {
+	for _, n := range v.ring {
 		if n.Run == 0 && n.record.MayBeRack {
 			unknown++
 		}
 	}
-	named := countRacks(p.ring, racksForRule, func(n *node) bool { return n.hasRack() && (n.session > 0 || p.listed(n.Node) != nil) })
-	needTwo := p.settings.MinCopies >= 2 && named+unknown >= racksForRule
+	named := countRacks(v.ring, racksForRule, func(n *node) bool { return n.hasRack() && (n.session > 0 || v.listed(n.Node) != nil) })
+	needTwo := v.settings.MinCopies >= 2 && named+unknown >= racksForRule
 	next := racks{
 		needTwo:    needTwo,
-		lackSecond: needTwo && countRacks(p.ring, 2, func(n *node) bool { return n.hasRack() && n.usable() }) < 2,
+		lackSecond: needTwo && countRacks(v.ring, 2, func(n *node) bool { return n.hasRack() && n.usable() }) < 2,
 		unknown:    unknown,
-		wanted:     countRacks(p.ring, p.settings.Replicas, (*node).stays),
+		wanted:     countRacks(v.ring, v.settings.Replicas, (*node).stays),
 	}
-	if next.needTwo != p.racks.needTwo || next.lackSecond != p.racks.lackSecond {
-		for _, s := range p.shards {
-			p.touch(s)
+	if next.needTwo != v.racks.needTwo || next.lackSecond != v.racks.lackSecond {
+		for _, s := range v.shards {
+			v.touch(s)
 		}
 	}
-	p.racks = next
+	v.racks = next
 }
 
 // countRacks counts, up to limit, the racks of the nodes that count.
@@ -72,19 +72,19 @@ func rackOf(n *node) string { return n.Rack }
 func (n *node) hasRack() bool { return n.Rack != "" }
 
 // narrow reports whether the nodes may all be in one rack, although a chain needs two.
-func (p *Planner) narrow(nodes []*node) bool {
-	return p.racks.needTwo && len(nodes) > 0 && countRacks(nodes, 2, (*node).hasRack) < 2
+func (v *view) narrow(nodes []*node) bool {
+	return v.racks.needTwo && len(nodes) > 0 && countRacks(nodes, 2, (*node).hasRack) < 2
 }
 
 // narrowWith reports whether others lack a rack, and n would not give them one.
-func (p *Planner) narrowWith(n *node, others []*node) bool {
-	if !p.racks.needTwo || len(others) > 0 && !p.narrow(others) {
+func (v *view) narrowWith(n *node, others []*node) bool {
+	if !v.racks.needTwo || len(others) > 0 && !v.narrow(others) {
 		return false
 	}
 	return !n.hasRack() || slices.ContainsFunc(others, func(o *node) bool { return o.Rack == n.Rack })
 }
 
 // whole reports whether s can do without any copy outside its chain.
-func (p *Planner) whole(s *shard) bool {
-	return s.record.Config.Whole(p.settings.Replicas) && !p.narrow(s.members)
+func (v *view) whole(s *shard) bool {
+	return s.record.Config.Whole(v.settings.Replicas) && !v.narrow(s.members)
 }

@@ -26,7 +26,7 @@ func (w *world) awaitSpan(racks int) {
 	w.rest(time.Minute)
 	w.awaitWhole(10 * time.Second)
 	for id := range cluster.ShardID(len(w.committed)) {
-		e := w.planner.Explain(id)
+		e := w.planner.Status.Explain(id)
 		w.want(w.span(id) == racks && e.Whole && !e.OneRack, "shard %d spans %d racks, not %d: %+v", id, w.span(id), racks, e)
 	}
 }
@@ -38,7 +38,7 @@ func (w *world) expectWaitForRack() {
 	w.run(10 * time.Second)
 	w.want(slices.Equal(before, w.committed), "the commit points went from %v to %v", before, w.committed)
 	for id := range cluster.ShardID(len(w.committed)) {
-		e := w.planner.Explain(id)
+		e := w.planner.Status.Explain(id)
 		w.want(!e.Available && e.NeedsRack && strings.Contains(e.Problem, "no node outside rack rack0"), "shard %d: %+v", id, e)
 	}
 }
@@ -61,10 +61,10 @@ func TestOneRackOfThreeWaitsForASecond(t *testing.T) {
 			w.expectWaitForRack()
 			w.start(w.rack("rack2")[0])
 			w.awaitSpan(2)
-			w.want(w.planner.Explain(0).Crowded, "a chain in two of three racks is not shown")
+			w.want(w.planner.Status.Explain(0).Crowded, "a chain in two of three racks is not shown")
 			w.startAll(slices.Concat(w.rack("rack1"), w.rack("rack2")[1:])...)
 			w.awaitSpan(3)
-			w.want(!w.planner.Explain(0).Crowded, "a chain in all racks is shown as crowded")
+			w.want(!w.planner.Status.Explain(0).Crowded, "a chain in all racks is shown as crowded")
 		})
 	}
 }
@@ -93,11 +93,11 @@ func TestARackCountsUntilItsNodesAreRemoved(t *testing.T) {
 	w.kill(slices.Concat(w.rack("rack1"), w.rack("rack2"))...)
 	w.run(3 * time.Second)
 	for _, m := range w.rack("rack2") {
-		w.commit(w.planner.DeclareDestroyed(m.Node))
+		w.commit(w.planner.Commands.DeclareDestroyed(m.Node))
 	}
 	w.expectWaitForRack()
 	for _, m := range w.rack("rack2") {
-		w.commit(w.planner.Remove(m.Node))
+		w.commit(w.planner.Commands.Remove(m.Node))
 	}
 	w.awaitSpan(1)
 }
@@ -107,7 +107,7 @@ func TestARecoveryWaitsForASecondRack(t *testing.T) {
 	w.kill(w.machines...)
 	w.startAll(w.rack("rack0")...)
 	w.run(5 * time.Second)
-	w.commit(w.planner.RecoverWithout([]string{"rack1", "rack2"}))
+	w.commit(w.planner.Commands.RecoverWithout([]string{"rack1", "rack2"}))
 	w.expectWaitForRack()
 	w.add("rack1")
 	w.awaitSpan(2)
@@ -131,9 +131,9 @@ func TestNoDrainLeavesOneRack(t *testing.T) {
 	w := newWorld(t, 9, 3, 4, shortGrace)
 	last := w.rack("rack1")[0]
 	for _, m := range slices.Concat(w.rack("rack2"), w.rack("rack1")[1:]) {
-		w.commit(w.planner.Drain(m.Node))
+		w.commit(w.planner.Commands.Drain(m.Node))
 	}
-	_, err := w.planner.Drain(last.Node)
+	_, err := w.planner.Commands.Drain(last.Node)
 	w.want(err != nil && strings.Contains(err.Error(), "only rack rack0"), "the last drain got %v", err)
 	w.awaitSpan(2)
 }
@@ -142,11 +142,11 @@ func TestADrainStopsShortOfOneRack(t *testing.T) {
 	w := newWorld(t, 9, 3, 4, shortGrace)
 	w.kill(w.rack("rack2")...)
 	for _, m := range w.rack("rack1") {
-		w.commit(w.planner.Drain(m.Node))
+		w.commit(w.planner.Commands.Drain(m.Node))
 	}
 	w.run(30 * time.Second)
 	for id := range cluster.ShardID(len(w.committed)) {
-		w.want(w.span(id) == 2 && w.commitAt[id] == w.now, "shard %d: %+v", id, w.planner.Explain(id))
+		w.want(w.span(id) == 2 && w.commitAt[id] == w.now, "shard %d: %+v", id, w.planner.Status.Explain(id))
 	}
 }
 
@@ -164,7 +164,7 @@ func TestChainsLeaveTheirOneRackWhenAThirdComes(t *testing.T) {
 	w.add("rack2")
 	w.run(200 * ms)
 	for id := range cluster.ShardID(len(w.committed)) {
-		e := w.planner.Explain(id)
+		e := w.planner.Status.Explain(id)
 		w.want(w.span(id) == 2 && e.OneRack && !e.Whole, "shard %d does not log in two racks at once: %+v", id, e)
 	}
 	w.awaitSpan(2)
@@ -178,7 +178,7 @@ func TestChainsInOneRackStopForAThirdThatFailsAsItComes(t *testing.T) {
 	w.kill(third)
 	w.run(5 * time.Second)
 	for id := range cluster.ShardID(len(w.committed)) {
-		e := w.planner.Explain(id)
+		e := w.planner.Status.Explain(id)
 		w.want(!e.Available && e.NeedsRack && w.now-w.commitAt[id] > 4*time.Second, "shard %d goes on in one rack: %+v", id, e)
 	}
 	w.startAll(third)
@@ -194,12 +194,12 @@ func TestAnOpenChainInOneRackWaitsAndSpreads(t *testing.T) {
 	w.elect()
 	w.run(5 * time.Second)
 	for id := range cluster.ShardID(len(w.committed)) {
-		e := w.planner.Explain(id)
+		e := w.planner.Status.Explain(id)
 		w.want(!e.Whole && e.OneRack && e.NeedsRack && len(w.config(id).Drop) == 0, "shard %d: %+v", id, e)
 		w.want(!e.Available && w.now-w.commitAt[id] > 4*time.Second, "shard %d goes on in one rack: %+v", id, e)
 	}
 	old := w.rack("rack1")
-	_, err := w.planner.Remove(old[0].Node)
+	_, err := w.planner.Commands.Remove(old[0].Node)
 	w.want(err != nil && strings.Contains(err.Error(), "still need the copies"), "the removal of an old copy got %v", err)
 
 	for _, m := range old {
@@ -208,7 +208,7 @@ func TestAnOpenChainInOneRackWaitsAndSpreads(t *testing.T) {
 	w.await(time.Minute, "full copies in two racks", func() bool {
 		done := true
 		for id := range cluster.ShardID(len(w.committed)) {
-			narrow := w.planner.Explain(id).OneRack
+			narrow := w.planner.Status.Explain(id).OneRack
 			w.want(!narrow || len(w.config(id).Drop) == 0, "copies of shard %d are dropped too early", id)
 			done = done && !narrow
 		}
@@ -225,7 +225,7 @@ func TestACutCostsAChainItsSpareMemberAndNotItsSecondRack(t *testing.T) {
 	w.rack("rack1")[0].cannotSee = w.rack("rack0")[:1]
 	w.run(5 * time.Second)
 	for id := range cluster.ShardID(len(w.committed)) {
-		w.want(w.span(id) == 2 && w.commitAt[id] == w.now, "shard %d: %+v", id, w.planner.Explain(id))
+		w.want(w.span(id) == 2 && w.commitAt[id] == w.now, "shard %d: %+v", id, w.planner.Status.Explain(id))
 	}
 }
 
@@ -257,7 +257,7 @@ func TestANodeWithoutARackIsNoSecondRack(t *testing.T) {
 		before := slices.Clone(w.committed)
 		w.run(10 * time.Second)
 		for id := range cluster.ShardID(len(w.committed)) {
-			e := w.planner.Explain(id)
+			e := w.planner.Status.Explain(id)
 			w.want(before[id] == w.committed[id] && !e.Available, "shard %d goes on: %+v", id, e)
 		}
 		w.startAll(slices.Concat(w.rack("rack1"), w.rack("rack2"))...)
@@ -303,9 +303,9 @@ func TestARebuiltServiceTakesEachAbsentNodeForAPossibleRack(t *testing.T) {
 		a := survivor("a", cluster.Binding{Cluster: "old"}, 1)
 		a.Rack, a.Racks = "rack0", racks
 		_ = p.Register(0, a)
-		change, err := p.Rebuild(Attestation{Nodes: 3, Destroyed: []cluster.NodeName{"b", "c"}}, 7)
+		change, err := p.Rebuilder.Rebuild(Attestation{Nodes: 3, Destroyed: []cluster.NodeName{"b", "c"}}, 7)
 		expect(racks == 3, change, err)
-		change, err = p.Remove("b")
+		change, err = p.Commands.Remove("b")
 		expect(false, change, err)
 	}
 }

@@ -17,35 +17,35 @@ type restart struct {
 	disputed bool
 }
 
-func (p *Planner) reviewRestart() {
-	if p.restart.reviewed {
+func (v *view) reviewRestart() {
+	if v.restart.reviewed {
 		return
 	}
-	before := p.restart
-	if p.restart = (restart{reviewed: true}); !slices.ContainsFunc(p.shards, func(s *shard) bool { return s.record.Unconfirmed }) {
+	before := v.restart
+	if v.restart = (restart{reviewed: true}); !slices.ContainsFunc(v.shards, func(s *shard) bool { return s.record.Unconfirmed }) {
 		return
 	}
 	var layout cluster.Layout
 	awaited := map[*node]bool{}
-	for _, s := range p.shards {
+	for _, s := range v.shards {
 		layout = layout.With(&s.record.Config)
-		for _, n := range p.missingWitnesses(s.record) {
+		for _, n := range v.missingWitnesses(s.record) {
 			if !awaited[n] {
-				awaited[n], p.restart.unheard = true, append(p.restart.unheard, n)
+				awaited[n], v.restart.unheard = true, append(v.restart.unheard, n)
 			}
 		}
 	}
-	p.restart.disputed = slices.ContainsFunc(p.ring, func(n *node) bool { return len(n.Runs) > 1 && len(n.shards) > 0 && n.Layout != layout })
-	if len(p.restart.unheard) == 0 && (len(before.unheard) > 0 || p.restart.disputed && !before.disputed) {
-		for _, s := range p.shards {
-			p.touch(s)
+	v.restart.disputed = slices.ContainsFunc(v.ring, func(n *node) bool { return len(n.Runs) > 1 && len(n.shards) > 0 && n.Layout != layout })
+	if len(v.restart.unheard) == 0 && (len(before.unheard) > 0 || v.restart.disputed && !before.disputed) {
+		for _, s := range v.shards {
+			v.touch(s)
 		}
 	}
 }
 
 // missingWitnesses returns the absent members of an Unconfirmed chain, unless enough others have registered with their disks.
 // That is one fewer than a whole chain has, so a dark rack holds up no other shard. A short chain has no member to spare.
-func (p *Planner) missingWitnesses(r *state.ShardRecord) (absent []*node) {
+func (v *view) missingWitnesses(r *state.ShardRecord) (absent []*node) {
 	if !r.Unconfirmed {
 		return nil
 	}
@@ -54,7 +54,7 @@ func (p *Planner) missingWitnesses(r *state.ShardRecord) (absent []*node) {
 		members = r.Config.Members
 	}
 	for _, m := range members {
-		switch n := p.node(m.Node); {
+		switch n := v.node(m.Node); {
 		case n.gone():
 		case n.session == 0:
 			absent = append(absent, n)
@@ -62,7 +62,7 @@ func (p *Planner) missingWitnesses(r *state.ShardRecord) (absent []*node) {
 			witnesses++
 		}
 	}
-	if witnesses >= max(p.settings.Replicas-1, 1) {
+	if witnesses >= max(v.settings.Replicas-1, 1) {
 		return nil
 	}
 	return absent

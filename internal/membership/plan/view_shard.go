@@ -18,7 +18,6 @@ type shard struct {
 	// home and members follow the record's lists. named is every node it names.
 	home, members, named []*node
 	reports              []report
-	folders              []folder
 	// access is what the last head to report has said.
 	access cluster.Access
 	// unchecked is as its head last reported it.
@@ -27,44 +26,22 @@ type shard struct {
 	committed cluster.Position
 	// size is the last known of a full copy, in bytes.
 	size int64
-	// weight comes from the readings, of which the newest is last.
-	weight   weight
-	readings []weight
-	// memos are gathered only while the record is Unsure.
-	memos []memo
 
-	dirty, sleeping, changed, queued bool
-	dueAt                            time.Duration
+	dirty, sleeping, changed bool
+	dueAt                    time.Duration
 
 	// epochAt is when this leader first saw the epoch, and stepAt the latest step
 	// in it that the members must hear of.
 	epochAt, stepAt time.Duration
-	// toldAt is the beginning of the last Stoppage that was returned.
-	toldAt time.Duration
 	// unopened counts the epochs and seals since the last that opened.
 	unopened int
-	// faulty has a bit for each member that must go, and faultAt is when the
-	// latest of them was declared.
-	faulty  uint64
-	faultAt time.Duration
-	// courting lists the stand-ins that were asked for a heartbeat since then.
-	courting []*node
-	// scouts are the spare nodes whose links to the members have been checked in this epoch, oldest
-	// first. checkingSince is when the chain began to wait for checks, or zero.
-	scouts        []*node
-	checkingSince time.Duration
-	// splitAt is when cuts began to call for a chain within one rack, or zero.
-	splitAt time.Duration
-	// passedOver lists the nodes whose copies a recovery should rather do without. See passOver.
-	passedOver []*node
-	// missed lists the runs that were stuck in an epoch, until they move again.
-	missed []missedEpoch
-	// unwantedAt is when an operator last asked this leader to discard a copy.
-	unwantedAt time.Duration
-	// asideAt is when it last changed the orders to set writes aside.
-	asideAt time.Duration
-	// filedBy lists the nodes that have registered with a file of such writes.
-	filedBy []*node
+
+	// Each of these belongs to one job.
+	shardRepair
+	shardRecovery
+	shardCopies
+	shardWeight
+	shardStatus
 }
 
 type report struct {
@@ -102,26 +79,26 @@ func (s *shard) damaged(n *node) bool {
 
 // edit replaces s's record with a copy that f has changed. f must not write
 // through the copy's slices, which the old record shares.
-func (p *Planner) edit(s *shard, f func(*state.ShardRecord)) {
+func (v *view) edit(s *shard, f func(*state.ShardRecord)) {
 	r := *s.record
 	f(&r)
-	p.set(s, &r)
+	v.set(s, &r)
 }
 
 // set gives s a record, and keeps the nodes' loads and lists in step with it.
-func (p *Planner) set(s *shard, r *state.ShardRecord) {
+func (v *view) set(s *shard, r *state.ShardRecord) {
 	if r == s.record {
 		return
 	}
-	p.noteStep(s, r)
+	v.noteStep(s, r)
 	if r.Unconfirmed || s.record.Unconfirmed {
-		p.restart.reviewed = false
+		v.restart.reviewed = false
 	}
 	s.count(-1)
-	s.record, s.home, s.members = r, p.lookUp(r.Home), p.nodesOf(r.Config.Members)
+	s.record, s.home, s.members = r, v.lookUp(r.Home), v.nodesOf(r.Config.Members)
 	s.count(+1)
 
-	named := p.lookUp(r.Concerned())
+	named := v.lookUp(r.Concerned())
 	for _, n := range s.named {
 		if i, ok := slices.BinarySearch(n.shards, s.id); ok && !slices.Contains(named, n) {
 			n.shards = slices.Delete(n.shards, i, i+1)
@@ -134,25 +111,25 @@ func (p *Planner) set(s *shard, r *state.ShardRecord) {
 	}
 	s.named = named
 
-	p.unbalanced = true
+	v.unbalanced = true
 	if !s.changed {
 		s.changed = true
-		p.changed = append(p.changed, s)
+		v.changed = append(v.changed, s)
 	}
 }
 
 // noteStep starts the timers that a new record calls for.
-func (p *Planner) noteStep(s *shard, r *state.ShardRecord) {
+func (v *view) noteStep(s *shard, r *state.ShardRecord) {
 	old, next := &s.record.Config, &r.Config
 	if next.Epoch != old.Epoch {
-		s.epochAt, s.faulty, s.scouts, s.checkingSince = p.now, 0, nil, 0
+		s.epochAt, s.faulty, s.scouts, s.checkingSince = v.now, 0, nil, 0
 		s.unopened++
 	}
 	if next.Open {
 		s.unopened, s.passedOver = 0, nil
 	}
 	if next.Epoch != old.Epoch || next.Open != old.Open || next.Recovery != old.Recovery {
-		s.stepAt = p.now
+		s.stepAt = v.now
 	}
 }
 
@@ -188,18 +165,18 @@ func (s *shard) count(d int) {
 	}
 }
 
-func (p *Planner) lookUp(names []cluster.NodeName) []*node {
+func (v *view) lookUp(names []cluster.NodeName) []*node {
 	nodes := make([]*node, len(names))
 	for i, name := range names {
-		nodes[i] = p.node(name)
+		nodes[i] = v.node(name)
 	}
 	return nodes
 }
 
-func (p *Planner) nodesOf(members []cluster.Member) []*node {
+func (v *view) nodesOf(members []cluster.Member) []*node {
 	nodes := make([]*node, len(members))
 	for i, m := range members {
-		nodes[i] = p.node(m.Node)
+		nodes[i] = v.node(m.Node)
 	}
 	return nodes
 }
@@ -217,29 +194,29 @@ func without(nodes []*node, n *node) []*node {
 }
 
 // hasRoom reports whether the throttle lets n start a copy of s.
-func (p *Planner) hasRoom(s *shard, n *node) bool { return p.bottleneck(s, n) == nil }
+func (v *view) hasRoom(s *shard, n *node) bool { return v.bottleneck(s, n) == nil }
 
 // bottleneck returns the node whose other copies keep n from starting one of s, or nil.
 // Any full member may be the source, so each counts for its share of one.
-func (p *Planner) bottleneck(s *shard, n *node) *node {
-	if n.load.copying >= p.options.Rebuilds {
+func (v *view) bottleneck(s *shard, n *node) *node {
+	if n.load.copying >= v.options.Rebuilds {
 		return n
 	}
 	for _, source := range s.members {
-		if source.load.feeding >= p.options.Rebuilds*p.settings.Replicas {
+		if source.load.feeding >= v.options.Rebuilds*v.settings.Replicas {
 			return source
 		}
 	}
 	return nil
 }
 
-func (p *Planner) setHome(s *shard, home []*node) {
-	p.noteForecasts(s, home)
-	p.edit(s, func(r *state.ShardRecord) { r.Home = namesOf(home) })
+func (v *view) setHome(s *shard, home []*node) {
+	v.noteForecasts(s, home)
+	v.edit(s, func(r *state.ShardRecord) { r.Home = namesOf(home) })
 }
 
 // assembled reports whether the assembler of a sealed shard has its full copy.
-func (p *Planner) assembled(s *shard) bool {
+func (v *view) assembled(s *shard) bool {
 	a := s.record.Config.Recovery.Assembly
-	return a != nil && s.claim(p.node(a.Assembler.Node), a.Assembler).Assembled
+	return a != nil && s.claim(v.node(a.Assembler.Node), a.Assembler).Assembled
 }

@@ -72,12 +72,12 @@ func (s *shard) forgetIncoming() {
 
 // estimate judges n's disk with s and all the other copies that it has been promised, and returns
 // the room that would be left. A stand-in's copy counts too, since it may have to fill its gap.
-func (p *Planner) estimate(s *shard, n *node) (cluster.Fit, int64) {
+func (v *view) estimate(s *shard, n *node) (cluster.Fit, int64) {
 	if !n.summed {
 		n.copies, n.summed = n.disk.Copies(), true
 		n.promised = n.copies
 		for _, id := range n.shards {
-			if other := p.shards[id]; other.expects(n) {
+			if other := v.shards[id]; other.expects(n) {
 				n.promised = n.promised.With(n.disk.Shards[id], other.sizeOn(n))
 			}
 		}
@@ -91,12 +91,12 @@ func (p *Planner) estimate(s *shard, n *node) (cluster.Fit, int64) {
 
 // fit is the estimate, unless the node has refused the copy, or earlier misses speak against giving it one again.
 // They do not count against a home node: the room that its own copy takes would have it dropped, and its return would follow.
-func (p *Planner) fit(s *shard, n *node) cluster.Fit {
+func (v *view) fit(s *shard, n *node) cluster.Fit {
 	if n.disk.Size == 0 {
 		return cluster.Roomy
 	}
-	fit, room := p.estimate(s, n)
-	if slices.Contains(n.disk.Refused, s.id) || !slices.Contains(s.home, n) && p.forecast(s, n).rulesOut(room, s.size, &n.disk) {
+	fit, room := v.estimate(s, n)
+	if slices.Contains(n.disk.Refused, s.id) || !slices.Contains(s.home, n) && v.forecast(s, n).rulesOut(room, s.size, &n.disk) {
 		return cluster.NoFit
 	}
 	return fit
@@ -116,23 +116,23 @@ func (f forecast) rulesOut(room, size int64, d *cluster.Disk) bool {
 	return room <= min(f.room, doubted)+d.Leeway()
 }
 
-func (p *Planner) forecast(s *shard, n *node) forecast {
+func (v *view) forecast(s *shard, n *node) forecast {
 	f := n.forecasts[s.id]
-	if p.now >= f.missedAt+missesLast || n.disk.Size > f.diskSize+n.disk.Leeway() {
+	if v.now >= f.missedAt+missesLast || n.disk.Size > f.diskSize+n.disk.Leeway() {
 		f.misses = 0
 	}
 	return f
 }
 
 // noteForecasts precedes a change of s's home.
-func (p *Planner) noteForecasts(s *shard, home []*node) {
+func (v *view) noteForecasts(s *shard, home []*node) {
 	for _, n := range slices.Concat(s.home, home) {
-		f := p.forecast(s, n)
+		f := v.forecast(s, n)
 		switch leaves := !slices.Contains(home, n); {
 		case !slices.Contains(s.home, n):
-			_, f.room = p.estimate(s, n)
-		case leaves && n.inContact() && p.fit(s, n) >= cluster.Filling:
-			f.misses, f.missedAt, f.diskSize = f.misses+1, p.now, n.disk.Size
+			_, f.room = v.estimate(s, n)
+		case leaves && n.inContact() && v.fit(s, n) >= cluster.Filling:
+			f.misses, f.missedAt, f.diskSize = f.misses+1, v.now, n.disk.Size
 		case leaves:
 			delete(n.forecasts, s.id)
 			continue

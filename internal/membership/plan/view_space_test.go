@@ -54,7 +54,7 @@ func (w *world) chainsOf(m *machine) int { return w.planner.nodes[m.Node].load.m
 func (w *world) expectWhole() {
 	w.t.Helper()
 	for id := range w.committed {
-		if e := w.planner.Explain(cluster.ShardID(id)); !e.Whole {
+		if e := w.planner.Status.Explain(cluster.ShardID(id)); !e.Whole {
 			w.t.Fatalf("shard %d: %s", id, e.Problem)
 		}
 	}
@@ -156,7 +156,7 @@ func TestNobodyIsToldToGiveUpTheDataOfAFullDisk(t *testing.T) {
 	}
 	expect := func(when string) {
 		t.Helper()
-		if e := w.planner.Explain(0); !strings.Contains(e.Problem, "the disk of n0000 is full") || strings.Contains(e.Problem, "loss") {
+		if e := w.planner.Status.Explain(0); !strings.Contains(e.Problem, "the disk of n0000 is full") || strings.Contains(e.Problem, "loss") {
 			t.Errorf("%s, the explanation is %q", when, e.Problem)
 		}
 	}
@@ -184,7 +184,7 @@ func TestADrainWaitsForANodeWithRoomForTheCopyAndItsMerge(t *testing.T) {
 		})
 	}
 	run(shardSize*3/2, func() {})
-	w.commit(w.planner.Drain(w.machines[0].Node))
+	w.commit(w.planner.Commands.Drain(w.machines[0].Node))
 	run(shardSize*3/2, func() {
 		if w.chainsOf(small) > 0 {
 			t.Fatal("a drain gave a node a copy that fills its disk")
@@ -202,7 +202,7 @@ func TestOnlyANodeThatNobodyCouldRelieveIsIrreplaceable(t *testing.T) {
 	d := disks{low: 4*shardSize + diskMargin/2}
 	expect := func(want bool, when string) {
 		t.Helper()
-		if d.report(w); w.planner.Irreplaceable(low.Node) != want {
+		if d.report(w); w.planner.Status.Irreplaceable(low.Node) != want {
 			t.Errorf("%s, the node is irreplaceable: %v", when, !want)
 		}
 	}

@@ -49,17 +49,17 @@ type enrolment struct {
 }
 
 // enrol brings n's part up to date.
-func (p *Planner) enrol(n *node) {
+func (v *view) enrol(n *node) {
 	if n.roll != nil {
 		n.roll.nodes, n.roll.away = n.roll.nodes-n.counted.nodes, n.roll.away-n.counted.away
 	}
 	if n.enrolment = (enrolment{}); !n.stays() || !n.hasRack() {
 		return
 	}
-	if p.rolls[n.Rack] == nil {
-		p.rolls[n.Rack] = &roll{}
+	if v.rolls[n.Rack] == nil {
+		v.rolls[n.Rack] = &roll{}
 	}
-	if n.roll, n.counted.nodes = p.rolls[n.Rack], 1; !n.usable() {
+	if n.roll, n.counted.nodes = v.rolls[n.Rack], 1; !n.usable() {
 		n.counted.away = 1
 	}
 	n.roll.nodes, n.roll.away = n.roll.nodes+n.counted.nodes, n.roll.away+n.counted.away

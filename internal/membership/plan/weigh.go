@@ -3,7 +3,27 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"time"
 )
+
+// weigher turns the nodes' reports of calls and sizes into the shards' weights. The chooser and the balancer read its fields.
+type weigher struct {
+	*view
+
+	// totals are those of the last readings of the shards' weights, newest first. That one was taken at readAt.
+	totals []burden
+	readAt time.Duration
+	// weighed is set for a resource that has been steady under this leader. Until then its weights only refuse changes.
+	weighed [resources]bool
+	scale   scale
+}
+
+// shardWeight is the weigher's part of a shard.
+type shardWeight struct {
+	// weight comes from the readings, of which the newest is last.
+	weight   weight
+	readings []weight
+}
 
 // A shard's weight is what it has had in three of four readings, which span Options.WeighOver.
 // So a spike or a failover changes none. While the whole cluster's load rises or falls, it reaches
@@ -88,18 +108,18 @@ func (s *shard) lasting(ages []int) weight {
 }
 
 // takeReadings takes one of each shard, if that is due.
-func (p *Planner) takeReadings() {
-	if p.now < p.readAt+p.options.WeighOver/weightReadings {
+func (j *weigher) takeReadings() {
+	if j.now < j.readAt+j.options.WeighOver/weightReadings {
 		return
 	}
 	var total burden
-	for _, s := range p.shards {
+	for _, s := range j.shards {
 		s.readings = withNewest(s.readings, s.reading())
 		total = total.plus(s.readings[0].at(0, 1), 1)
 	}
-	p.readAt, p.totals = p.now, withNewest(p.totals, total)
-	p.weigh()
-	p.unbalanced = p.unbalanced || p.scale.counts(inBytes) || p.scale.counts(inWork)
+	j.readAt, j.totals = j.now, withNewest(j.totals, total)
+	j.weigh()
+	j.unbalanced = j.unbalanced || j.scale.counts(inBytes) || j.scale.counts(inWork)
 }
 
 func withNewest[T any](readings []T, newest T) []T {
@@ -107,9 +127,9 @@ func withNewest[T any](readings []T, newest T) []T {
 }
 
 // likeNewest returns the ages of the readings that are like the newest in a resource.
-func (p *Planner) likeNewest(resource int) (ages []int) {
-	for age, total := range p.totals {
-		if then, now := total[resource], p.totals[0][resource]; likeWithin*max(then-now, now-then) <= now {
+func (j *weigher) likeNewest(resource int) (ages []int) {
+	for age, total := range j.totals {
+		if then, now := total[resource], j.totals[0][resource]; likeWithin*max(then-now, now-then) <= now {
 			ages = append(ages, age)
 		}
 	}
@@ -117,19 +137,19 @@ func (p *Planner) likeNewest(resource int) (ages []int) {
 }
 
 // weigh gives each shard its weight.
-func (p *Planner) weigh() {
+func (j *weigher) weigh() {
 	var (
 		ages  [resources][]int
 		renew [resources]bool
 	)
-	ratesWereSteady := p.weighed[inWork]
+	ratesWereSteady := j.weighed[inWork]
 	for r := range resources {
-		ages[r] = p.likeNewest(r)
-		steady := len(p.totals) == weightReadings && 4*len(ages[r]) >= 3*weightReadings
-		renew[r], p.weighed[r] = steady || !p.weighed[r], steady || p.weighed[r]
+		ages[r] = j.likeNewest(r)
+		steady := len(j.totals) == weightReadings && 4*len(ages[r]) >= 3*weightReadings
+		renew[r], j.weighed[r] = steady || !j.weighed[r], steady || j.weighed[r]
 	}
-	weights, burdens, most := make([]weight, len(p.shards)), map[*node]burden{}, burden{}
-	for id, s := range p.shards {
+	weights, burdens, most := make([]weight, len(j.shards)), map[*node]burden{}, burden{}
+	for id, s := range j.shards {
 		weights[id] = s.lasting(ages[inWork])
 		weights[id].bytes = s.lasting(ages[inBytes]).bytes
 		for i, n := range s.home {
@@ -137,7 +157,7 @@ func (p *Planner) weigh() {
 			burdens[n], most = b, burden{max(most[inBytes], b[inBytes]), max(most[inWork], b[inWork])}
 		}
 	}
-	for id, s := range p.shards {
+	for id, s := range j.shards {
 		var w weight
 		if renew[inWork] && most[inWork] >= leastWork {
 			w = weights[id]
@@ -152,11 +172,11 @@ func (p *Planner) weigh() {
 		}
 		if w != s.weight {
 			s.count(-1)
-			s.weight, p.unbalanced = w, true
+			s.weight, j.unbalanced = w, true
 			s.count(+1)
 		}
 	}
-	p.setScale()
+	j.setScale()
 }
 
 // scale says what a node's fair share is.
@@ -166,19 +186,19 @@ type scale struct {
 	meanDisk, meanHomes float64
 }
 
-func (p *Planner) setScale() {
+func (j *weigher) setScale() {
 	var (
 		sum          burden
 		disks, homes float64
 		nodes        float64
 	)
-	for _, n := range p.ring {
+	for _, n := range j.ring {
 		if sum, homes = sum.plus(n.load.burden, 1), homes+float64(n.load.homes); !n.gone() && !n.record.Draining && (n.welcome() || n.load.homes > 0) {
 			nodes, disks = nodes+1, disks+float64(n.disk.Size)
 		}
 	}
 	nodes = max(nodes, 1)
-	p.scale = scale{[resources]float64{float64(sum[inBytes]) / nodes, float64(sum[inWork]) / nodes}, disks / nodes, homes / nodes}
+	j.scale = scale{[resources]float64{float64(sum[inBytes]) / nodes, float64(sum[inWork]) / nodes}, disks / nodes, homes / nodes}
 }
 
 func (c *scale) counts(resource int) bool { return c.mean[resource] > 0 }

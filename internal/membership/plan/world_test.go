@@ -208,7 +208,7 @@ func (w *world) await(limit time.Duration, what string, done func() bool) time.D
 	for w.step(); !done(); w.step() {
 		if w.now-start > limit {
 			for id := range w.committed {
-				if e := w.planner.Explain(cluster.ShardID(id)); e.Problem != "" || id == 0 {
+				if e := w.planner.Status.Explain(cluster.ShardID(id)); e.Problem != "" || id == 0 {
 					w.t.Logf("shard %d: %s: %+v", id, e.Problem, w.state.Shard(cluster.ShardID(id)))
 				}
 			}
