@@ -156,8 +156,8 @@ type Shard struct {
 	Unchecked string `json:"unchecked,omitempty"`
 	// LastFrozen says that the last of its freezes and thaws was a freeze, even if it has lost that with its data.
 	LastFrozen bool `json:"last_frozen,omitempty"`
-	// LastCeded says that this freeze was for a standby that has taken the cluster's place.
-	LastCeded bool `json:"last_ceded,omitempty"`
+	// Cessions are the promotions that the service knows the cluster to have ceded to.
+	Cessions cluster.Cessions `json:"cessions,omitempty"`
 	// Ranges has those that have come to the shard or gone from it.
 	Ranges cluster.RangeTable `json:"ranges,omitempty"`
 	// Moving says that ranges may be changing hands, so that Ranges can be behind.
@@ -216,7 +216,7 @@ func Describe(m *cluster.Map) *Status {
 }
 
 func describeShard(c *cluster.Config, replicas int) Shard {
-	s := Shard{ID: c.Shard, Epoch: c.Epoch, Members: []Member{}, Open: c.Open, Available: c.Open, Sealed: c.Recovery != nil, LastFrozen: c.LastFrozen, LastCeded: c.LastCeded}
+	s := Shard{ID: c.Shard, Epoch: c.Epoch, Members: []Member{}, Open: c.Open, Available: c.Open, Sealed: c.Recovery != nil, LastFrozen: c.LastFrozen, Cessions: c.Cessions}
 	s.Whole, s.Ranges, s.Moving = c.Whole(replicas), c.Ranges, c.Spell.Moving()
 	for _, m := range c.Members {
 		member := Member{Node: m.Node, State: m.Role}

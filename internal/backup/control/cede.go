@@ -1,8 +1,14 @@
 package control
 
 import (
+	"context"
+	"net/http"
+
 	"example.com/catena/internal/backup/format"
+	"example.com/catena/internal/backup/protocol"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/storage/store"
 )
 
 // A cluster cedes its place to a standby by an entry in each shard's log. It then serves no call until an operator takes it back.
@@ -13,6 +19,54 @@ func (c *Cluster) MayCede() error {
 }
 
 // Site returns the addresses of the cluster's nodes and members, by which a promotion can find it later.
+// cessionsIn returns all that the service and those shards know of.
+func (c *Cluster) cessionsIn(seen map[cluster.ShardID]store.Origin) (all cluster.Cessions) {
+	for _, shard := range c.Newest().Shards {
+		all = all.Join(shard.Cessions).Join(seen[shard.ID].Cessions)
+	}
+	return all
+}
+
+// noteCessions gives a shard any that its answer lacks, and then replaces that answer.
+func (c *Cluster) noteCessions(ctx context.Context, client *http.Client, shard cluster.ShardID, news cluster.Cessions, answer *protocol.RestoreAnswer) error {
+	if answer.Cessions.Covers(news) {
+		return nil
+	} else if err := c.SwitchShard(ctx, client, shard, store.Switch{Kind: store.NoteCessions, Cessions: news}, answer); err != nil {
+		return err
+	} else if !answer.Cessions.Covers(news) {
+		return errSwitching
+	}
+	return nil
+}
+
+// Cede has every shard note a promotion that has happened. It reports whether the cluster is closed
+// then, which it need not be if an operator has taken it back from that promotion.
+func (c *Cluster) Cede(ctx context.Context, to cluster.Promotion) (ceded bool, _ error) {
+	if err := c.MayCede(); err != nil {
+		return false, err
+	}
+	// A shard that has yet to hear of a take-back must not be frozen meanwhile.
+	news := c.cessionsIn(c.glance(ctx)).Join(cluster.Cessions{{To: to}})
+	if !news.Ceded() {
+		return false, nil
+	}
+	err := c.UntilAllKnown(func() (int, error) {
+		answers := make([]protocol.RestoreAnswer, c.Shards)
+		err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
+			if err := c.Post(ctx, client, shard, nil, &answers[shard]); err != nil {
+				return err
+			}
+			return c.noteCessions(ctx, client, shard, news, &answers[shard])
+		})
+		named := 0
+		for _, answer := range answers {
+			named, news = max(named, answer.Shards), news.Join(answer.Cessions)
+		}
+		return named, err
+	})
+	return news.Ceded(), err
+}
+
 func (c *Cluster) Site() format.Site {
 	s, status := format.Site{Cluster: c.ID}, c.Newest()
 	for _, n := range status.Nodes {

@@ -21,7 +21,7 @@ import (
 )
 
 // Feed changes every shard's change feed, unless to is nil, and returns what each has then.
-// Zero settings turn it off, unless it keeps changes for an archive. Otherwise a Keep or a Size of zero stays as it is.
+// Zero settings turn it off. Otherwise a Keep or a Size of zero stays as it is. It refuses settings that would drop what an archive lacks.
 func (c *Cluster) Feed(ctx context.Context, to *changes.Settings) ([]changes.Reach, error) {
 	if to == nil {
 		return c.readFeed(ctx)
@@ -79,29 +79,70 @@ func Archives(reaches []changes.Reach) (slots []changes.Slot) {
 
 // ReleaseArchive has every shard stop keeping changes for an archive, until its command runs again. It reports whether any did.
 func (c *Cluster) ReleaseArchive(ctx context.Context, archive changes.ArchiveID) (held bool, _ error) {
-	if !format.ArchiveIDs.Has(string(archive)) {
+	if archive == changes.Unnamed {
+		archive = ""
+	} else if !format.ArchiveIDs.Has(string(archive)) {
 		return false, fmt.Errorf("%q is not the ID of an archive; `catena feed` lists them", string(archive))
-	} else if err := c.Newest().Level.Allows("releasing one archive", release.Level3); err != nil {
-		return false, err
+	}
+	if err := c.Newest().Level.Allows("releasing one archive", release.Level3); err != nil {
+		return false, fmt.Errorf("%w\nUntil then, `catena feed --keep 1s` gives up what all archives lack", err)
 	}
 	var found atomic.Bool
-	err := c.UntilAllKnown(func() (int, error) {
+	err := c.setSlots(ctx, func(before []changes.Slot) *changes.Slot {
+		if slices.ContainsFunc(before, func(s changes.Slot) bool { return s.Archive == archive }) {
+			found.Store(true)
+		}
+		return &changes.Slot{Archive: archive}
+	})
+	return found.Load(), err
+}
+
+// AdmitArchive gives a new archive a slot beside that of one without a name. A shard would otherwise take the two for the same.
+func (c *Cluster) AdmitArchive(ctx context.Context, archive changes.ArchiveID) error {
+	if c.Newest().Level < release.Level3 {
+		return nil
+	}
+	return c.setSlots(ctx, func(before []changes.Slot) *changes.Slot {
+		if i := slices.IndexFunc(before, func(s changes.Slot) bool { return s.Archive == "" }); i >= 0 {
+			return &changes.Slot{Archive: archive, Time: before[i].Time}
+		}
+		return nil
+	})
+}
+
+// setSlots has each shard take the slot that is chosen by those which it has, if there is one.
+func (c *Cluster) setSlots(ctx context.Context, choose func(before []changes.Slot) *changes.Slot) error {
+	return c.UntilAllKnown(func() (int, error) {
 		named := make([]int, c.Shards)
 		err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
 			var before changes.Reach
 			if err := c.PostAt(ctx, client, changes.SettingsPath, shard, nil, &before); err != nil {
 				return err
-			} else if slices.ContainsFunc(before.Archives, func(s changes.Slot) bool { return s.Archive == archive }) {
-				found.Store(true)
+			}
+			slot := choose(before.Archives)
+			if slot == nil {
+				return nil
 			}
 			var after protocol.RestoreAnswer
-			err := c.Post(ctx, client, shard, store.EncodeStep(&store.SetSlot{Slot: changes.Slot{Archive: archive}}, time.Now()), &after)
+			err := c.Post(ctx, client, shard, store.EncodeStep(&store.SetSlot{Slot: *slot}, time.Now()), &after)
 			named[shard] = after.Shards
 			return err
 		})
 		return slices.Max(named), err
 	})
-	return found.Load(), err
+}
+
+// checkSpares fails if new settings would drop what an archive lacks. Below level 3 there is no release, so a shorter Keep stands for one.
+func (c *Cluster) checkSpares(now *changes.Standing, next changes.Settings) error {
+	if len(now.Archives) == 0 {
+		return nil
+	}
+	first := now.Archives[0]
+	if next.On() && (next.Keep >= now.Keep || first.Time >= now.Time-next.Keep.Milliseconds() || c.Newest().Level < release.Level3) {
+		return nil
+	}
+	return retry.Final(fmt.Errorf("%v lacks any changes after %s, and would get a gap; to give them up, stop its `catena backup --follow`, and run `%s`",
+		first.Archive, format.LastInstant(first.Time), first.Archive.ReleaseCommand()))
 }
 
 // usualFeedSize is the Size of a feed that has never been given one.
@@ -140,12 +181,7 @@ func (c *Cluster) setFeedOfKnown(ctx context.Context, to changes.Settings, commo
 			return err
 		}
 		var next changes.Settings
-		if to == next && len(now.Archives) > 0 {
-			first := now.Archives[0]
-			return retry.Final(fmt.Errorf("%v lacks any changes after %s, and would get a gap; to give them up, stop its `catena backup --follow`, and run `%s`",
-				first.Archive, format.LastInstant(first.Time), first.Archive.ReleaseCommand()))
-
-		} else if to != next {
+		if to != next {
 			if !now.On() {
 				var err error
 				if now.Settings, err = common(); err != nil {
@@ -154,6 +190,9 @@ func (c *Cluster) setFeedOfKnown(ctx context.Context, to changes.Settings, commo
 			}
 			keep := cmp.Or(to.Keep, now.Keep)
 			next = changes.Settings{Keep: keep, KeepValues: keep, Size: cmp.Or(to.Size, now.Size, usualFeedSize)}
+		}
+		if err := c.checkSpares(&now, next); err != nil {
+			return err
 		}
 		path := fmt.Sprintf("%s?epoch=%d&seq=%d", changes.SettingsPath, now.At.Epoch, now.At.Seq)
 		if err := c.PostAt(ctx, client, path, shard, next.Append(nil), &reaches[shard]); err != nil {

@@ -18,29 +18,33 @@ import (
 )
 
 // Freeze returns once every shard has committed an entry after which it records no request.
-func (c *Cluster) Freeze(ctx context.Context) error { return c.switchAll(ctx, store.Freeze, false) }
+func (c *Cluster) Freeze(ctx context.Context) error { return c.switchAll(ctx, store.Freeze, nil) }
 
 // Thawing says which closed shards a thaw opens, beside the frozen ones.
 type Thawing struct {
 	// WithoutRestore opens those that await a restore as they are, which is empty.
 	WithoutRestore bool
-	// TakeBack opens those that have ceded to a standby.
+	// TakeBack gives up every promotion that the cluster is seen to have ceded to. It fails if there has never been one.
 	TakeBack bool
 }
 
 // Thaw lets every shard take writes again. It refuses a cluster that would stay closed.
 func (c *Cluster) Thaw(ctx context.Context, how Thawing) error {
-	seen := c.Glance(ctx)
-	var access []cluster.Access
-	for i, shard := range c.Newest().Shards {
-		origin, answered := seen[cluster.ShardID(i)]
-		if (origin.Ceded || !answered && shard.LastCeded) && !how.TakeBack {
-			return errCeded
-		} else if answered {
-			access = append(access, origin.Access(c.Settings.Closes(shard.ID)))
-		}
+	seen := c.glance(ctx)
+	known := c.cessionsIn(seen)
+	var takeBack cluster.Cessions
+	switch {
+	case how.TakeBack && len(known) == 0:
+		return errNotCeded
+	case how.TakeBack:
+		takeBack = known.TakenBack()
+	case known.Ceded():
+		return errCeded
 	}
-	takeBack := how.TakeBack && c.MayCede() == nil
+	var access []cluster.Access
+	for shard, origin := range seen {
+		access = append(access, origin.Access(c.Settings.Closes(shard)))
+	}
 	if !how.WithoutRestore {
 		if err := whyClosed(access); err != nil {
 			return err
@@ -61,7 +65,9 @@ func (c *Cluster) Thaw(ctx context.Context, how Thawing) error {
 var (
 	errCeded = errors.New("a standby has been promoted in this cluster's place, and a thaw would leave two clusters that take writes; " +
 		"if this one is to go on, stop the other for good, and add --take-back")
-	ErrSwitching     = errors.New("another freeze or thaw is under way")
+	errNotCeded = errors.New("this cluster is not known to have ceded to a standby, so there is nothing to take back, and a plain `catena thaw` opens it. " +
+		"If a standby was promoted all the same, stop it for good, and also the closed archive's `catena backup --follow`, which would have this cluster cede")
+	errSwitching     = errors.New("another freeze or thaw is under way")
 	errRestoring     = errors.New("the cluster is closed until its restore has finished: run the same `catena restore` again")
 	errAwaitsRestore = errors.New("the cluster is closed until it is restored: run `catena restore`, or open its empty shards for good with --without-restore")
 )
@@ -69,8 +75,8 @@ var (
 // glanceFor is how long shards that hang can keep a command from the others.
 const glanceFor = 2 * time.Second
 
-// Glance returns the origins of the shards that answer at once.
-func (c *Cluster) Glance(ctx context.Context) map[cluster.ShardID]store.Origin {
+// glance returns the origins of the shards that answer at once.
+func (c *Cluster) glance(ctx context.Context) map[cluster.ShardID]store.Origin {
 	client := c.Network.HTTPClient()
 	defer client.CloseIdleConnections()
 	ctx, cancel := context.WithTimeout(ctx, glanceFor)
@@ -95,8 +101,9 @@ func (c *Cluster) Glance(ctx context.Context) map[cluster.ShardID]store.Origin {
 }
 
 // SwitchShard has a shard take a switch, unless another has come since its answer. It replaces that answer.
-func (c *Cluster) SwitchShard(ctx context.Context, client *http.Client, shard cluster.ShardID, kind store.SwitchKind, answer *protocol.RestoreAnswer) error {
-	step := store.EncodeStep(&store.Switch{Kind: kind, After: answer.Switches}, time.Now())
+func (c *Cluster) SwitchShard(ctx context.Context, client *http.Client, shard cluster.ShardID, to store.Switch, answer *protocol.RestoreAnswer) error {
+	to.After = answer.Switches
+	step := store.EncodeStep(&to, time.Now())
 	*answer = protocol.RestoreAnswer{}
 	return c.Post(ctx, client, shard, step, answer)
 }
@@ -113,36 +120,32 @@ func whyClosed(access []cluster.Access) error {
 }
 
 // switchAll also finds the shards that the command's status lacked. A frozen shard releases no range, so its answer names all that have had one from it.
-func (c *Cluster) switchAll(ctx context.Context, kind store.SwitchKind, takeBack bool) error {
+func (c *Cluster) switchAll(ctx context.Context, kind store.SwitchKind, takeBack cluster.Cessions) error {
 	return c.UntilAllKnown(func() (int, error) { return c.switchKnown(ctx, kind, takeBack) })
 }
 
 // switchKnown returns the number of shards, going by their range tables.
-func (c *Cluster) switchKnown(ctx context.Context, kind store.SwitchKind, takeBack bool) (int, error) {
+func (c *Cluster) switchKnown(ctx context.Context, kind store.SwitchKind, takeBack cluster.Cessions) (int, error) {
 	access, named := make([]cluster.Access, c.Shards), make([]int, c.Shards)
 	err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
 		var now protocol.RestoreAnswer
 		if err := c.Post(ctx, client, shard, nil, &now); err != nil {
 			return err
 		}
-		if before := now.TakenBack; takeBack {
-			if err := c.SwitchShard(ctx, client, shard, store.TakeBack, &now); err != nil {
-				return err
-			} else if now.Ceded || now.TakenBack == before {
-				return ErrSwitching
-			}
+		if err := c.noteCessions(ctx, client, shard, takeBack, &now); err != nil {
+			return err
 		}
 		// A shard that a thaw would leave closed keeps its freeze, for the time after its restore.
 		if access[shard] = now.Access(c.Settings.Closes(shard)); kind == store.Thaw && access[shard].LacksRestore() {
 			return nil
-		} else if now.Ceded && kind != store.Freeze {
+		} else if now.Cessions.Ceded() && kind != store.Freeze {
 			return retry.Final(errCeded)
 		}
-		if err := c.SwitchShard(ctx, client, shard, kind, &now); err != nil {
+		if err := c.SwitchShard(ctx, client, shard, store.Switch{Kind: kind}, &now); err != nil {
 			return err
 		}
 		if now.Frozen != (kind == store.Freeze) || kind == store.OpenEmpty && now.Stage == store.Empty {
-			return ErrSwitching
+			return errSwitching
 		}
 		named[shard] = now.Shards
 		return nil

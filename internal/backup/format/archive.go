@@ -72,6 +72,8 @@ type Entry struct {
 	// Servers has the cluster's addresses. Heirs are the standbys that have been promoted, after which no record follows.
 	Servers []string `json:"servers,omitempty"`
 	Heirs   []Site   `json:"heirs,omitempty"`
+	// Promotion is the one that wrote the entry.
+	Promotion cluster.Promotion `json:"promotion,omitempty"`
 
 	// Hash is that of the entry as stored.
 	Hash uint64 `json:"-"`
@@ -240,7 +242,7 @@ func (a *Archive) LastEntry(ctx context.Context) (*Entry, error) {
 		}
 	}
 	if lost > 0 {
-		return &Entry{Number: lost, Run: lost, Archive: last.Archive, Level: last.Level, Servers: last.Servers, Heirs: last.Heirs}, nil
+		return &Entry{Number: lost, Run: lost, Archive: last.Archive, Level: last.Level, Servers: last.Servers, Heirs: last.Heirs, Promotion: last.Promotion}, nil
 	}
 	return last, nil
 }

@@ -1,20 +1,27 @@
 package format
 
 import (
+	"cmp"
 	"fmt"
 
 	"example.com/catena/internal/backup/retry"
+	"example.com/catena/internal/base/cluster"
 )
 
 // ClosedError says that a standby of the archive has been promoted.
 type ClosedError struct {
 	archive *Archive
-	// Last is an entry that has heirs.
-	Last *Entry
+	// last is an entry that has heirs.
+	last *Entry
 }
 
 func (e ClosedError) Error() string {
-	return fmt.Sprintf("the archive %v is closed, since its standby %s has been promoted", e.archive.Target, e.Last.Heirs[len(e.Last.Heirs)-1].Cluster)
+	return fmt.Sprintf("the archive %v is closed, since its standby %s has been promoted", e.archive.Target, e.Promotion().Heir())
+}
+
+// Promotion returns the latest. An entry of release 0.7.0 names only its standby.
+func (e ClosedError) Promotion() cluster.Promotion {
+	return cmp.Or(e.last.Promotion, cluster.Promotion(e.last.Heirs[len(e.last.Heirs)-1].Cluster))
 }
 
 // CheckOpen is for a command that would write after an entry.

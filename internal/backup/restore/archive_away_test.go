@@ -10,6 +10,7 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/backup/restore"
 	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
@@ -76,4 +77,30 @@ func TestAFifthArchiveIsRefusedUntilAnotherIsReleased(t *testing.T) {
 	archiver.stop()
 	s.run("feed", "--release", restore.IDOfArchive(t, first))
 	s.archiveTo(fifth)
+}
+
+func TestAnArchiveFromLevel2KeepsItsPlaceBesideANewOne(t *testing.T) {
+	testcluster.Parallel(t)
+	s := startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}, Prepare: atLevel(release.Level2)})
+	elder, young := filepath.Join(t.TempDir(), "elder"), filepath.Join(t.TempDir(), "young")
+	timeOf := func(archive string) int64 {
+		for _, slot := range must(s.heads().Feed(t.Context(), nil))[0].Archives {
+			if string(slot.Archive) == archive {
+				return slot.Time
+			}
+		}
+		return 0
+	}
+	s.run("feed", "--keep", "1h")
+	archiver := s.archiveTo(elder)
+	eventually(t, "the shard has heard of the archive", func() bool { return timeOf("") != 0 })
+	archiver.stop()
+	s.run("upgrade")
+	s.archiveTo(young)
+	eventually(t, "the new archive is well ahead", func() bool { return timeOf(restore.IDOfArchive(t, young)) > timeOf("")+2000 })
+	s.refuses("`catena feed --release unnamed`", "feed", "--keep", "1s")
+	s.run("feed", "--keep", "30m")
+
+	s.spawn("backup", "--follow", elder)
+	eventually(t, "the archive has its place under its name", func() bool { return timeOf(restore.IDOfArchive(t, elder)) != 0 && timeOf("") == 0 })
 }

@@ -6,32 +6,65 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/store"
 )
 
-// cede makes final the freezes that the inquiry saw. It fails if any shard may have taken a write since.
-func (c rival) cede(ctx context.Context, notes io.Writer) error {
+// cessions returns all that the rivals' shards have shown.
+func (q *inquiry) cessions() (all cluster.Cessions) {
+	for _, other := range q.rivals {
+		for _, answer := range other.frozen {
+			all = all.Join(answer.Cessions)
+		}
+	}
+	return all
+}
+
+// promotionOf goes on with one that is seen to stand. Any other may have been taken back, so it returns a new one otherwise.
+func (q *inquiry) promotionOf(heir cluster.ID) cluster.Promotion {
+	if standing, found := promotionIn(q.cessions(), heir); found {
+		return standing
+	}
+	return cluster.NewPromotion(heir)
+}
+
+func promotionIn(c cluster.Cessions, heir cluster.ID) (_ cluster.Promotion, found bool) {
+	for _, promotion := range c.Standing() {
+		if promotion.Heir() == heir {
+			return promotion, true
+		}
+	}
+	return "", false
+}
+
+// errCededMeanwhile calls for a new inquiry. The shard takes no more writes, but may have taken some.
+var errCededMeanwhile = errors.New("it has ceded to this standby, and has had another switch since this command looked")
+
+// cede makes final the freezes that the inquiry saw. It fails if any shard may have taken a write since, or has ceded to another.
+func (c rival) cede(ctx context.Context, to cluster.Promotion, notes io.Writer) error {
 	if c.MayCede() != nil || len(c.frozen) == 0 {
 		return nil
 	}
 	err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
 		seen, frozen := c.frozen[shard]
-		if !frozen || seen.Ceded {
+		if !frozen || slices.Contains(seen.Cessions.Standing(), to) {
 			return nil
 		}
 		now := seen
-		if err := c.SwitchShard(ctx, client, shard, store.Cede, &now); err != nil {
+		if err := c.SwitchShard(ctx, client, shard, store.Switch{Kind: store.NoteCessions, Cessions: cluster.Cessions{{To: to}}}, &now); err != nil {
 			return err
-		} else if !now.Ceded || now.Switches != seen.Switches+1 {
-			return retry.Final(errors.New("it has been thawed or frozen anew since this command looked"))
+		} else if slices.Contains(now.Cessions.Standing(), to) && now.Switches == seen.Switches+1 {
+			return nil
+		} else if _, stands := promotionIn(now.Cessions, to.Heir()); stands {
+			return retry.Final(errCededMeanwhile)
 		}
-		return nil
+		return retry.Final(errors.New("it has been thawed, frozen anew or given to another standby since this command looked"))
 	})
 	if err != nil {
-		return fmt.Errorf("cluster %s has not ceded its place: %w\nSome of its shards may serve no call. Run this command again, or give the promotion up with `catena thaw --take-back` there", c.ID, err)
+		return fmt.Errorf("cluster %s has not ceded its place: %w\nIt may serve no call all the same. Run this command again, or give the promotion up there with `catena thaw`, which says if it needs --take-back", c.ID, err)
 	}
 	fmt.Fprintf(notes, "cluster %s has ceded its place: %d of its %d shards serve no call until `catena thaw --take-back`\n", c.ID, len(c.frozen), c.Shards)
 	return nil

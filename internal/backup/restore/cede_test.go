@@ -3,15 +3,19 @@ package restore_test
 import (
 	"errors"
 	"io"
+	"net/http"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
 
 	"example.com/catena"
+	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/backup/restore"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
+	"example.com/catena/internal/storage/store"
 )
 
 const hasCeded = "a standby has been promoted in this cluster's place"
@@ -118,6 +122,22 @@ func TestAStandbyCedesToALaterOne(t *testing.T) {
 	second.run("thaw")
 }
 
+func TestAllShardsCedeWithOne(t *testing.T) {
+	testcluster.Parallel(t)
+	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2})
+	s.run("wait")
+	var answer protocol.RestoreAnswer
+	cede := store.Switch{Kind: store.NoteCessions, Cessions: cluster.Cessions{{To: "heir/1"}}}
+	check(t, s.heads().SwitchShard(t.Context(), http.DefaultClient, 0, cede, &answer))
+	eventually(t, "the other shard has ceded", func() bool {
+		status, err := s.Status(t.Context())
+		return err == nil && status.Shards[1].Access == cluster.Ceded
+	})
+	s.demandCeded(t)
+	s.run("thaw", "--take-back")
+	s.commit(catena.NewTxn("p").Add("gold", 1))
+}
+
 func TestAShardStaysCededWithoutItsData(t *testing.T) {
 	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
@@ -126,7 +146,7 @@ func TestAShardStaysCededWithoutItsData(t *testing.T) {
 	check(t, restore.InquireAfter(t, s.heads())())
 	eventually(t, "the service has heard of it", func() bool {
 		status, err := s.Status(t.Context())
-		return err == nil && status.Shards[0].LastCeded
+		return err == nil && status.Shards[0].Cessions.Ceded()
 	})
 	node := s.Nodes()[0]
 	node.Kill()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/backup/format"
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/storage/store"
 )
@@ -48,16 +49,19 @@ func (r *replay) closeArchive(ctx context.Context, to aim) (proved int64, _ erro
 		if err != nil {
 			return 0, err
 		}
-		closed := slices.ContainsFunc(last.Heirs, isOwn)
 		if len(last.Heirs) == 0 {
 			err = watchAfter(ctx, a, last)
 		}
+		var promotion cluster.Promotion
 		if err == nil {
-			proved, err = r.proveEnd(ctx, last, to.base, false)
+			proved, promotion, err = r.proveEnd(ctx, last, to.base, false)
 		}
-		if err == nil && !closed {
+		if err == nil && promotion != last.Promotion {
 			end := last.Next()
-			end.Window, end.Servers, end.Heirs = last.Window, last.Servers, append(last.Heirs, r.Site())
+			end.Window, end.Servers, end.Heirs, end.Promotion = last.Window, last.Servers, last.Heirs, promotion
+			if !slices.ContainsFunc(end.Heirs, isOwn) {
+				end.Heirs = append(end.Heirs, r.Site())
+			}
 			err = a.Add(ctx, end)
 		}
 		if !errors.Is(err, format.ErrEntryTaken) {
@@ -74,11 +78,11 @@ func (r *replay) closeArchive(ctx context.Context, to aim) (proved int64, _ erro
 
 // proveEnd has the rivals cede only once nothing else stands in the promotion's way.
 // An earlier proof makes up for their silence, never for writes that they show.
-func (r *replay) proveEnd(ctx context.Context, last *format.Entry, base uint64, provedBefore bool) (proved int64, _ error) {
+func (r *replay) proveEnd(ctx context.Context, last *format.Entry, base uint64, provedBefore bool) (proved int64, _ cluster.Promotion, _ error) {
 	var q inquiry
 	defer q.close()
 	if err := r.inquire(ctx, &q, last, base); err != nil {
-		return 0, err
+		return 0, "", err
 	}
 	if provedBefore && !slices.ContainsFunc(q.doubts, func(doubt error) bool { return errors.Is(doubt, errLeftBehind) }) {
 		q.doubts = nil
@@ -93,14 +97,17 @@ func (r *replay) proveEnd(ctx context.Context, last *format.Entry, base uint64, 
 		before = max(before, end.Through)
 	}
 	if err := r.allow(before, q.doubts...); err != nil {
-		return 0, err
+		return 0, "", err
 	}
+	promotion := q.promotionOf(r.ID)
 	for _, other := range q.rivals {
-		if err := other.cede(ctx, r.Progress); err != nil {
-			return 0, err
+		if err := other.cede(ctx, promotion, r.Progress); errors.Is(err, errCededMeanwhile) {
+			return r.proveEnd(ctx, last, base, provedBefore)
+		} else if err != nil {
+			return 0, "", err
 		}
 	}
-	return proved, nil
+	return proved, promotion, nil
 }
 
 // watchAfter looks for an entry after the last. That is the only sign of a cluster which reaches the archive, and which this command does not reach.

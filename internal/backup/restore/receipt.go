@@ -37,5 +37,6 @@ func (r *replay) proveAgain(ctx context.Context, to aim) (proved int64, _ error)
 	if err != nil {
 		return 0, err
 	}
-	return r.proveEnd(ctx, last, to.base, true)
+	proved, _, err = r.proveEnd(ctx, last, to.base, true)
+	return proved, err
 }

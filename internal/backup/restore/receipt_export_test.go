@@ -22,7 +22,7 @@ func IDOfArchive(t *testing.T, dir string) string {
 func InquireAfter(t *testing.T, c *control.Cluster) (cede func() error) {
 	old := rival{c, map[cluster.ShardID]protocol.RestoreAnswer{}}
 	succeed(t, old.checkFrozen(t.Context()))
-	return func() error { return old.cede(t.Context(), io.Discard) }
+	return func() error { return old.cede(t.Context(), cluster.NewPromotion("heir"), io.Discard) }
 }
 
 // PromoteOneShard is a promotion with proof that stops once its first shard is open.

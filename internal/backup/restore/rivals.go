@@ -69,6 +69,12 @@ func (r *replay) inquire(ctx context.Context, q *inquiry, last *format.Entry, ba
 	} else if err := old.MayCede(); err != nil {
 		q.doubts = append(q.doubts, fmt.Errorf("the old cluster still answers reads, and any thaw would open it: %w", err))
 	}
+	for _, promotion := range q.cessions().Standing() {
+		heir := promotion.Heir()
+		if heir != r.ID && !slices.ContainsFunc(last.Heirs, func(s format.Site) bool { return s.Cluster == heir }) {
+			q.doubts = append(q.doubts, fmt.Errorf("the old cluster has ceded its place to another standby, %s, and this archive has none of its writes", heir))
+		}
+	}
 	return context.Cause(ctx)
 }
 

@@ -122,7 +122,7 @@ func promoteBy(ctx context.Context, c *control.Cluster, o format.Options, a *for
 			return "", errors.New("the cluster is not a standby")
 		case !isStandby:
 			return "", fmt.Errorf("the cluster is not a standby of %v; `catena restore --follow` makes a new cluster one", a.Target)
-		case slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Ceded }):
+		case slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Cessions.Ceded() }):
 			return "", errors.New("another standby has been promoted in this one's place; if this one is to go on, stop the other for good, and run `catena thaw --take-back`")
 		case r.isOpen():
 			fmt.Fprintln(o.Progress, "the standby is open already, and keeps all that was written to it since")

@@ -81,7 +81,7 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 	default:
 		transport.Audit(r.Context(), auditName(step), "shard", shard)
 	}
-	if step, is := step.(*store.Switch); is && step.Kind != store.Freeze && step.Kind != store.Cede {
+	if step, is := step.(*store.Switch); is && step.Kind != store.Freeze && step.Kind != store.NoteCessions {
 		end, err := s.BeginThaw()
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -124,6 +124,9 @@ func auditName(step store.Record) string {
 	case *store.LoadRows, *store.Redecide:
 		return "restore"
 	case *store.SetSlot:
+		if step.Time != 0 {
+			return "admit-archive"
+		}
 		return "release-archive"
 	case *store.StopReplay:
 		return "promote"
@@ -133,9 +136,10 @@ func auditName(step store.Record) string {
 		switch step.Kind {
 		case store.Freeze:
 			return "freeze"
-		case store.Cede:
-			return "cede"
-		case store.TakeBack:
+		case store.NoteCessions:
+			if step.Cessions.Ceded() {
+				return "cede"
+			}
 			return "take-back"
 		}
 		return "thaw"

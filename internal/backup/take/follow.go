@@ -52,7 +52,7 @@ type gapError struct{ error }
 func Follow(ctx context.Context, c *control.Cluster, o format.Options, r Retention) (through string, err error) {
 	through, err = follow(ctx, c, o, r)
 	if closed, is := errors.AsType[format.ClosedError](err); is {
-		err = fmt.Errorf("%w; %w", closed, cedeAfter(context.WithoutCancel(ctx), c, closed.Last.Through))
+		err = fmt.Errorf("%w; %w", closed, cedeTo(context.WithoutCancel(ctx), c, closed.Promotion()))
 	}
 	return through, err
 }
@@ -112,6 +112,10 @@ func (f *follower) open(ctx context.Context, o format.Options) (err error) {
 	} else if last.Number > 0 && len(last.Places) == 0 {
 		f.harmed.Store(time.Now().UnixMilli())
 		fmt.Fprintf(o.Progress, "the archive has a gap until its next full backup, because %s is lost or damaged\n", target.Path(o.Target, format.EntryFile(last.Number)))
+	} else if last.Number == 0 {
+		if err := f.AdmitArchive(ctx, changes.ArchiveID(f.ArchiveInfo.ID)); err != nil {
+			return err
+		}
 	}
 	f.last.Store(last)
 	return f.CheckOpen(last)

@@ -1,6 +1,7 @@
 package changes
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"example.com/catena/internal/base/wire"
@@ -19,12 +20,12 @@ func (id ArchiveID) String() string {
 	return "the archive " + string(id)
 }
 
+// Unnamed is what a command line calls the empty ID.
+const Unnamed ArchiveID = "unnamed"
+
 // ReleaseCommand returns the command after which the feed no longer keeps what the archive lacks.
 func (id ArchiveID) ReleaseCommand() string {
-	if id == "" {
-		return "catena feed --keep 1s"
-	}
-	return "catena feed --release " + string(id)
+	return "catena feed --release " + string(cmp.Or(id, Unnamed))
 }
 
 // Remedy tells an operator how to free the space that is kept for an archive which is behind.
@@ -43,9 +44,9 @@ func (s Slot) Append(b []byte) []byte {
 	return binary.AppendVarint(wire.AppendBytes(b, string(s.Archive)), s.Time)
 }
 
-// Decode reads what Append wrote. Only an archive with a name has an encoded slot.
+// Decode reads what Append wrote.
 func (s *Slot) Decode(d *wire.Decoder) {
-	if *s = (Slot{ArchiveID(d.Bytes()), d.Varint()}); s.Archive == "" || len(s.Archive) > maxArchiveID || s.Time < 0 {
+	if *s = (Slot{ArchiveID(d.Bytes()), d.Varint()}); len(s.Archive) > maxArchiveID || s.Time < 0 {
 		d.Fail()
 	}
 }

@@ -33,5 +33,4 @@ type Switch string
 const (
 	SwitchedToFrozen Switch = "frozen"
 	SwitchedToThawed Switch = "thawed"
-	SwitchedToCeded  Switch = "ceded"
 )

@@ -43,8 +43,8 @@ type Config struct {
 	// that the last was a freeze. Both outlast the data, and a head whose data has fewer commits them again.
 	Switches   uint64 `json:"switches,omitzero"`
 	LastFrozen bool   `json:"last_frozen,omitempty"`
-	// LastCeded says that the freeze was that of a ceded shard.
-	LastCeded bool `json:"last_ceded,omitempty"`
+	// Cessions are all that the service knows of, from any shard. The shard serves no call until its data has them too.
+	Cessions Cessions `json:"cessions,omitempty"`
 	// Ranges is the shard's range table, as a head last reported it.
 	Ranges RangeTable `json:"ranges,omitempty"`
 	// Count is the number of shards, added ones included. It is zero until ranges may move.

@@ -21,6 +21,8 @@ type Memo struct {
 	Highest Epoch `json:"highest,omitzero"`
 	// Count is the highest Config.Count.
 	Count int `json:"count,omitzero"`
+	// Cessions are those of all the configurations. So a service hears of them before any shard opens from folders.
+	Cessions Cessions `json:"cessions,omitempty"`
 	// Held says that the node has a copy. It is not stored.
 	Held bool `json:"held,omitzero"`
 	// Taken is the newest epoch in that copy's table. Unlike Epoch, it shows that the copy
@@ -35,12 +37,13 @@ func (m Memo) After(c *Config) (Memo, bool) {
 	}
 	next := m
 	next.Shard, next.Highest, next.Opened = c.Shard, c.Epoch, max(m.Opened, c.LastOpened())
+	next.Cessions = m.Cessions.Join(c.Cessions)
 	if next.Count = max(m.Count, c.Count); c.Recovery == nil {
 		next.Epoch, next.Members, next.Sealed = c.Epoch, c.Members, 0
 	} else if m.Sealed == 0 {
 		next.Sealed = c.Epoch
 	}
-	return next, next.Highest != m.Highest || next.Opened != m.Opened || next.Count != m.Count
+	return next, next.Highest != m.Highest || next.Opened != m.Opened || next.Count != m.Count || !m.Cessions.Covers(c.Cessions)
 }
 
 // HoldsCopies reports whether the node has a copy of any shard.

@@ -40,6 +40,8 @@ type Report struct {
 	Access   Access `json:",omitempty"`
 	Switch   Switch `json:",omitempty"`
 	Switches uint64 `json:",omitzero"`
+	// Cessions are those that it has applied, unless there are none.
+	Cessions *Cessions `json:",omitempty"`
 	// Backlog says that its feed keeps records for an archive which is behind, and Archive is the ID of that, if it is known.
 	Backlog bool   `json:",omitzero"`
 	Archive string `json:",omitempty"`
@@ -59,8 +61,9 @@ type Report struct {
 func (r Report) OnlyAdvances(old Report) bool {
 	later := r.Committed.Compare(old.Committed) > 0
 	ranges := slices.Equal(r.Table(), old.Table()) && slices.Equal(r.Forfeits(), old.Forfeits())
-	r.Committed, r.Ranges, r.Forfeited = old.Committed, old.Ranges, old.Forfeited
-	return later && ranges && r == old
+	cessions := slices.Equal(r.KnownCessions(), old.KnownCessions())
+	r.Committed, r.Ranges, r.Forfeited, r.Cessions = old.Committed, old.Ranges, old.Forfeited, old.Cessions
+	return later && ranges && cessions && r == old
 }
 
 // Table returns Ranges as a value.
@@ -69,7 +72,10 @@ func (r *Report) Table() RangeTable { return orEmpty(r.Ranges) }
 // Forfeits returns Forfeited as a value.
 func (r *Report) Forfeits() RangeTable { return orEmpty(r.Forfeited) }
 
-func orEmpty(t *RangeTable) RangeTable {
+// KnownCessions returns Cessions as a value.
+func (r *Report) KnownCessions() Cessions { return orEmpty(r.Cessions) }
+
+func orEmpty[List ~[]E, E any](t *List) List {
 	if t == nil {
 		return nil
 	}

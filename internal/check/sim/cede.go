@@ -1,25 +1,38 @@
 package sim
 
 import (
+	"fmt"
+	"maps"
+
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/storage/store"
 )
 
-// nextFreeze makes some of an operator's freezes final, as a promotion does.
-func (s *modelState) nextFreeze() store.SwitchKind {
-	if s.level >= release.Level3 && s.switches%3 != 1 {
-		return store.Cede
+// freeze makes some of an operator's freezes final, as a promotion does. The service tells the other shards.
+func (w *world) freeze(s *shard, to *node) {
+	in := s.newest()
+	if in.level < release.Level3 || in.switches%4 != 0 {
+		w.sendSwitch(s, to, store.Freeze)
+		return
 	}
-	return store.Freeze
+	// Names recur among the shards, as when an archiver repeats a promotion that has been taken back.
+	promotion := cluster.Promotion(fmt.Sprint("heir/", in.switches))
+	w.sendRecord(s, to, &store.Switch{Kind: store.NoteCessions, After: in.switches, Cessions: cluster.Cessions{{To: promotion}}})
 }
 
 // takeBack tries a plain thaw half of the time, which must change nothing but the count.
 func (w *world) takeBack(s *shard) {
-	kind := store.TakeBack
-	if w.faulty && s.newest().switches%2 == 0 {
-		kind = store.Thaw
+	in, head := s.newest(), s.heads[len(s.heads)-1]
+	if w.faulty && in.switches%2 == 0 {
+		w.sendSwitch(s, head, store.Thaw)
+		return
 	}
-	w.sendSwitch(s, s.heads[len(s.heads)-1], kind)
+	step := &store.Switch{Kind: store.NoteCessions, After: in.switches}
+	for promotion := range in.promotions {
+		step.Cessions = step.Cessions.Join(cluster.Cessions{{To: promotion, TakenBack: true}})
+	}
+	w.sendRecord(s, head, step)
 }
 
 func (d *database) followSwitch(in *modelState, step *store.Switch) {
@@ -28,13 +41,21 @@ func (d *database) followSwitch(in *modelState, step *store.Switch) {
 	}
 	in.switches++
 	d.counts[Switches]++
-	switch {
-	case step.Kind == store.TakeBack:
-		in.ceded = false
-	case step.Kind == store.Cede:
-		in.frozen, in.ceded = true, true
+	if step.Kind != store.NoteCessions {
+		in.frozen = in.ceded || step.Kind == store.Freeze
+		return
+	}
+	takenBack := map[cluster.Promotion]bool{}
+	maps.Copy(takenBack, in.promotions)
+	for _, one := range step.Cessions {
+		takenBack[one.To] = takenBack[one.To] || one.TakenBack
+	}
+	in.promotions, in.ceded = takenBack, false
+	for _, back := range takenBack {
+		in.ceded = in.ceded || !back
+	}
+	if in.ceded {
+		in.frozen = true
 		d.counts[Cessions]++
-	case !in.ceded:
-		in.frozen = step.Kind == store.Freeze
 	}
 }

@@ -45,7 +45,7 @@ func (w *world) sendRecord(s *shard, to *node, record store.Record) {
 		if p.logf("%v commits a %T of shard %d at %v (%v)", p.peer, record, s.id, after.At, err); err != nil {
 			return
 		}
-		if c := s.everCommitted[after.At]; c == nil || c.after.frozen != after.Origin.Frozen || c.after.ceded != after.Origin.Ceded || c.after.switches != after.Origin.Switches {
+		if c := s.everCommitted[after.At]; c == nil || c.after.frozen != after.Origin.Frozen || c.after.ceded != after.Origin.Cessions.Ceded() || c.after.switches != after.Origin.Switches {
 			p.failf("%v says that shard %d has committed %+v, which the model has not", p.peer, s.id, after)
 		}
 	})
@@ -54,7 +54,7 @@ func (w *world) sendRecord(s *shard, to *node, record store.Record) {
 func (w *world) sendCommand(s *shard, to *node) {
 	switch w.random.IntN(6) {
 	case 0:
-		w.sendSwitch(s, to, s.newest().nextFreeze())
+		w.freeze(s, to)
 		w.after(w.upTo(2*tick), func() { w.thaw(s) })
 	case 1:
 		w.sendRecord(s, to, new(store.ComputeChecksum))

@@ -43,7 +43,7 @@ func (w *world) consume(s *shard, head *node) {
 	case w.chance(0.005):
 		w.sendRecord(s, head, pick(w.random, w.drawFeed(), new(store.SetFeed)))
 	case s.newest().level >= release.Level3 && w.chance(0.02):
-		slot := changes.Slot{Archive: pick[changes.ArchiveID](w.random, "one", "other"), Time: pick(w.random, 0, int64(s.newest().time))}
+		slot := changes.Slot{Archive: pick[changes.ArchiveID](w.random, "one", "other", ""), Time: pick(w.random, 0, int64(s.newest().time))}
 		w.sendRecord(s, head, &store.SetSlot{Slot: slot})
 	}
 	founder := w.shards[int(s.id)%w.cluster.Shards]

@@ -31,11 +31,13 @@ type modelState struct {
 	// traced has the calls that this history lacks, and that a guest had applied when the shard was checked.
 	traced []*wire.Request
 
-	level    release.Level
-	time     ids.Millis
-	frozen   bool
-	ceded    bool
-	switches uint64
+	level  release.Level
+	time   ids.Millis
+	frozen bool
+	// ceded says that some promotion in promotions has not been taken back. That map is never changed.
+	ceded      bool
+	promotions map[cluster.Promotion]bool
+	switches   uint64
 	// ranges has no versions.
 	ranges   cluster.RangeTable
 	surveyed cluster.Epoch

@@ -113,6 +113,7 @@ func (p *Planner) decide(s *shard) {
 	if len(s.home) == 0 {
 		return
 	}
+	p.spreadCessions(s)
 	p.recoverer.confirm(s)
 	p.keeper.keepUntraced(s)
 	p.keeper.doubtFolders(s)

@@ -51,6 +51,9 @@ func (p *Planner) Register(now time.Duration, r cluster.Registration) error {
 		p.placer.arrivalAt = p.now
 	}
 	p.heard(n)
+	for _, m := range r.Memos {
+		p.learnCessions(m.Cessions)
+	}
 	p.recoverer.noteMemos(n, r.Memos)
 	n.Registration, n.Memos = r, nil
 	n.session++
@@ -112,6 +115,7 @@ func (p *Planner) Report(now time.Duration, peer cluster.Peer, r cluster.Report)
 	if n == nil || r.Shard >= cluster.MaxShards {
 		return
 	}
+	p.learnCessions(r.KnownCessions())
 	s := p.shardOrAwaited(r.Shard)
 	before, _ := s.report(n)
 	s.reports = slices.DeleteFunc(s.reports, func(old report) bool { return old.from == n || old.stale() })

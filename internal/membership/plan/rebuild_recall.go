@@ -15,8 +15,9 @@ func recall(r *state.ShardRecord, callers []caller) {
 		}
 		known := c.Recalled[r.Config.Shard]
 		r.Config.Follows = max(r.Config.Follows, known.Opened)
+		r.Config.Cessions = r.Config.Cessions.Join(known.Cessions)
 		if c.Since > newest {
-			newest, r.Config.Switches, r.Config.LastFrozen, r.Config.LastCeded = c.Since, known.Switches, known.LastFrozen, known.LastCeded
+			newest, r.Config.Switches, r.Config.LastFrozen = c.Since, known.Switches, known.LastFrozen
 		}
 	}
 }

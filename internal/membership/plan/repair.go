@@ -328,14 +328,13 @@ func (j *repairer) noteSwitch(s *shard) {
 		return
 	}
 	head, _ := s.report(s.members[0])
-	known, ceded := &s.record.Config, head.Switch == cluster.SwitchedToCeded
-	frozen := ceded || head.Switch == cluster.SwitchedToFrozen
+	known, frozen := &s.record.Config, head.Switch == cluster.SwitchedToFrozen
 	if head.Switch == "" || 0 < head.Switches && head.Switches < known.Switches {
 		return
 	}
-	if head.Switches != known.Switches || frozen != known.LastFrozen || ceded != known.LastCeded {
+	if head.Switches != known.Switches || frozen != known.LastFrozen {
 		j.edit(s, func(r *state.ShardRecord) {
-			r.Config.Switches, r.Config.LastFrozen, r.Config.LastCeded = head.Switches, frozen, ceded
+			r.Config.Switches, r.Config.LastFrozen = head.Switches, frozen
 		})
 	}
 }

@@ -39,6 +39,8 @@ type view struct {
 	racks   racks
 	rolls   map[string]*roll
 	restart restart
+	// cessions are all that this leader has been shown.
+	cessions cluster.Cessions
 
 	// dirty shards are decided at the next Plan, and sleeping ones when due.
 	dirty, sleeping []*shard

@@ -91,6 +91,7 @@ func (v *view) set(s *shard, r *state.ShardRecord) {
 		return
 	}
 	v.noteStep(s, r)
+	v.learnCessions(r.Config.Cessions)
 	if r.Unconfirmed || s.record.Unconfirmed {
 		v.restart.reviewed = false
 	}

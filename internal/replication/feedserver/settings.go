@@ -39,9 +39,9 @@ func (s *Server) serveSettings(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		after, err = s.replicas.Commit(r.Context(), shard, record)
 	}
-	var reach changes.Reach
+	now := changes.Standing{At: after.At}
 	if db := s.replicas.Store(shard); db != nil && err == nil {
-		reach = db.FeedReach()
+		now.Reach, now.Time = db.FeedReach(), db.FeedTime()
 	} else if err == nil {
 		err = errGone
 	}
@@ -49,5 +49,5 @@ func (s *Server) serveSettings(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	transport.WriteJSON(w, changes.Standing{Reach: reach, At: after.At})
+	transport.WriteJSON(w, now)
 }

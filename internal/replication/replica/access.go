@@ -48,9 +48,10 @@ func (r *replica) withAccess(report cluster.Report) cluster.Report {
 	if report.Access == cluster.Unrestricted && r.store.InDoubt() {
 		report.Access = cluster.Surveying
 	}
+	if !slices.Equal(origin.Cessions, report.KnownCessions()) {
+		report.Cessions = new(origin.Cessions)
+	}
 	switch report.Switches = origin.Switches; {
-	case origin.Ceded:
-		report.Switch = cluster.SwitchedToCeded
 	case origin.Frozen:
 		report.Switch = cluster.SwitchedToFrozen
 	case origin.Switches > 0:
@@ -61,25 +62,38 @@ func (r *replica) withAccess(report cluster.Report) cluster.Report {
 
 // redoSwitches has a head commit as many freezes or thaws as a recovery has lost, in the step in which it begins to lead.
 // So their count never goes back, and tells which of two is the later. It ends no freeze.
+// It then commits the cluster's cessions, if it lacks any.
 func (r *replica) redoSwitches() {
 	config := r.config.Load()
 	known := config.Switches
 	if config.LastFrozen {
 		known = max(known, 1)
 	}
-	if known == 0 || r.writes.pauses > 0 || !r.chain.Leading() {
+	if known == 0 && len(config.Cessions) == 0 || r.writes.pauses > 0 || !r.chain.Leading() {
 		return
 	}
 	origin := r.store.Origin()
 	step := store.Switch{Kind: store.Thaw, After: origin.Switches}
-	if config.LastCeded {
-		step.Kind = store.Cede
-	} else if config.LastFrozen || origin.Frozen {
+	if config.LastFrozen || origin.Frozen {
 		step.Kind = store.Freeze
 	}
 	for ; step.After < known; step.After++ {
-		resume := r.pause()
-		r.proposeRecord(&step, func(error) { resume() })
-		r.more = true
+		r.proposeSwitch(step)
 	}
+	if r.lacksCessions() {
+		r.proposeSwitch(store.Switch{Kind: store.NoteCessions, After: step.After, Cessions: config.Cessions})
+	}
+}
+
+// proposeSwitch lets no write follow until the switch has been applied. An earlier one that is on its way may yet void it.
+func (r *replica) proposeSwitch(step store.Switch) {
+	resume := r.pause()
+	r.proposeRecord(&step, func(error) { resume() })
+	r.more = true
+}
+
+// lacksCessions reports whether the service knows of any that this copy has not applied. It answers no read until it has.
+func (r *replica) lacksCessions() bool {
+	known := r.config.Load().Cessions
+	return len(known) > 0 && !r.store.Origin().Cessions.Covers(known)
 }

@@ -48,7 +48,9 @@ type readRound struct {
 // serveReads answers confirmed reads, at least one group of them, and starts the next round.
 func (r *replica) serveReads() {
 	rs, l := &r.reads, &r.reads.ready
-	r.answerConsumers()
+	if r.answerConsumers(); r.lacksCessions() {
+		return
+	}
 	for r.readsDue() {
 		due := rs.rounds[0]
 		l.arrived, l.buffers = append(l.arrived, rs.confirming[:due.calls]...), append(l.buffers, rs.buffers[:due.buffers]...)

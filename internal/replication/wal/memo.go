@@ -47,10 +47,20 @@ func (h *holdings) forgotten() bool { return h.empty() && h.memo.Highest == 0 }
 // memberBits is how many low bits the number of members has, below the count of shards.
 const memberBits = 8
 
+// hasCessions is a bit above that count. Only a cluster of level 3 has any.
+const hasCessions = 1 << 40
+
 func appendMemo(b []byte, m cluster.Memo) []byte {
-	b = appendNumbers(b, uint64(m.Epoch), uint64(m.Opened), uint64(m.Sealed), uint64(m.Highest), uint64(m.Count<<memberBits|len(m.Members)))
+	counts := uint64(m.Count<<memberBits | len(m.Members))
+	if len(m.Cessions) > 0 {
+		counts |= hasCessions
+	}
+	b = appendNumbers(b, uint64(m.Epoch), uint64(m.Opened), uint64(m.Sealed), uint64(m.Highest), counts)
 	for _, member := range m.Members {
 		b = wire.AppendBytes(appendNumbers(wire.AppendBytes(b, member.Node), uint64(member.Run)), member.Role)
+	}
+	if len(m.Cessions) > 0 {
+		b = wire.AppendCessions(b, m.Cessions)
 	}
 	return b
 }
@@ -59,10 +69,13 @@ func (d *decoder) memo() cluster.Memo {
 	epoch := func() cluster.Epoch { return cluster.Epoch(d.Uvarint()) }
 	m := cluster.Memo{Epoch: epoch(), Opened: epoch(), Sealed: epoch(), Highest: epoch()}
 	counts := d.Uvarint()
-	m.Count = int(min(counts>>memberBits, cluster.MaxShards))
+	m.Count = int(min(counts&^hasCessions>>memberBits, cluster.MaxShards))
 	for n := counts % (1 << memberBits); n > 0 && d.Err() == nil; n-- {
 		peer := cluster.Peer{Node: cluster.NodeName(d.Bytes()), Run: cluster.RunID(d.Uvarint())}
 		m.Members = append(m.Members, cluster.Member{Peer: peer, Role: cluster.Role(d.Bytes())})
+	}
+	if counts&hasCessions != 0 {
+		m.Cessions = d.Cessions()
 	}
 	return m
 }

@@ -35,7 +35,9 @@ func TestMemoIsSyncedWithTheHistoryAndOutlivesTheCopy(t *testing.T) {
 	afterPowerLoss(cluster.Memo{Shard: 3, Epoch: 5, Members: joined.Members, Opened: 4, Highest: 5, Held: true, Taken: 5})
 
 	l.Remember(left, self)
+	left.Cessions = cluster.Cessions{{To: "a/1", TakenBack: true}, {To: "b/1"}}
+	l.Remember(left, self)
 	l.Remember(joined, self)
 	l.Await(l.Shard(3).Erase())
-	afterPowerLoss(cluster.Memo{Shard: 3, Epoch: 6, Members: left.Members, Opened: 6, Highest: 6})
+	afterPowerLoss(cluster.Memo{Shard: 3, Epoch: 6, Members: left.Members, Opened: 6, Highest: 6, Cessions: left.Cessions})
 }

@@ -46,7 +46,7 @@ func (o *Origin) Access(awaitRestore bool) cluster.Access {
 		return cluster.Restoring
 	case o.Stage == Empty && awaitRestore:
 		return cluster.AwaitsRestore
-	case o.Ceded:
+	case o.Frozen && o.Cessions.Ceded():
 		return cluster.Ceded
 	case o.Frozen:
 		return cluster.Frozen
@@ -66,10 +66,8 @@ const (
 	Thaw
 	// OpenEmpty is a Thaw after which the shard takes no restore, and so awaits none.
 	OpenEmpty
-	// Cede is a Freeze that stops reads too, since a standby takes the cluster's place. No other kind but TakeBack changes a ceded shard.
-	Cede
-	// TakeBack leaves a ceded shard frozen, and any other as it is. It notes its time in both.
-	TakeBack
+	// NoteCessions adds to the shard's. It freezes the shard if one stands, and no thaw ends that until all are taken back.
+	NoteCessions
 )
 
 // Switch is the record that changes a shard's access, if exactly After others have. Each counts, even if it
@@ -77,28 +75,35 @@ const (
 type Switch struct {
 	Kind  SwitchKind
 	After uint64
+	// Cessions are those of NoteCessions.
+	Cessions cluster.Cessions
 }
 
 func (*Switch) kind() recordKind { return kindSwitch }
 
 func (s *Switch) append(payload []byte) []byte {
-	return appendUvarints(append(payload, byte(s.Kind)), s.After)
+	if payload = appendUvarints(append(payload, byte(s.Kind)), s.After); s.Kind == NoteCessions {
+		return wire.AppendCessions(payload, s.Cessions)
+	}
+	return payload
 }
 
 func (s *Switch) decode(body *wire.Decoder) {
-	s.Kind, s.After = SwitchKind(body.Byte()), body.Uvarint()
-	s.check(body)
+	*s = Switch{Kind: SwitchKind(body.Byte()), After: body.Uvarint()}
+	if s.check(body); s.Kind == NoteCessions {
+		s.Cessions = body.Cessions()
+	}
 }
 
 // check fails the decoder that the record came from, unless its kind is known.
 func (s *Switch) check(from *wire.Decoder) {
-	if s.Kind < Freeze || s.Kind > TakeBack {
+	if s.Kind < Freeze || s.Kind > NoteCessions {
 		from.Fail()
 	}
 }
 
 func (s *Switch) admit(x *execution) (done bool, _ error) {
-	if s.Kind < Cede {
+	if s.Kind != NoteCessions {
 		return false, nil
 	}
 	return false, x.header.level.Allows("ceding to a standby", release.Level3)
@@ -109,36 +114,36 @@ func (s *Switch) apply(r *entryReader) {
 	if s.After != o.Switches {
 		return
 	}
-	switch o.Switches++; {
-	case s.Kind == TakeBack:
-		o.Ceded, o.TakenBack = false, r.meta.time
-	case !o.Ceded:
+	o.Switches++
+	if o.Cessions = o.Cessions.Join(s.Cessions); o.Cessions.Ceded() {
+		o.Frozen = true
+	} else if s.Kind != NoteCessions {
 		if o.Frozen {
 			r.meta.resume()
 		}
-		o.Frozen, o.Ceded = s.Kind == Freeze || s.Kind == Cede, s.Kind == Cede
-		if s.Kind == OpenEmpty {
+		if o.Frozen = s.Kind == Freeze; s.Kind == OpenEmpty {
 			o.use()
 		}
 	}
 }
 
 func (o *Origin) appendSwitches(b []byte) []byte {
-	last := Switch{Thaw, o.Switches}
-	if o.Ceded {
-		last.Kind = Cede
-	} else if o.Frozen {
+	last := Switch{Kind: Thaw, After: o.Switches}
+	if o.Frozen {
 		last.Kind = Freeze
 	}
-	return appendUnlessZero(last.append(b), uint64(o.TakenBack))
+	if b = last.append(b); len(o.Cessions) > 0 {
+		return wire.AppendCessions(b, o.Cessions)
+	}
+	return b
 }
 
 // decodeSwitches reads all that is left.
 func (o *Origin) decodeSwitches(d *wire.Decoder) {
 	var last Switch
 	last.decode(d)
-	o.Frozen, o.Ceded, o.Switches = last.Kind == Freeze || last.Kind == Cede, last.Kind == Cede, last.After
+	o.Frozen, o.Switches, o.Cessions = last.Kind == Freeze, last.After, nil
 	if d.More() {
-		o.TakenBack = decodeMillis(d)
+		o.Cessions = d.Cessions()
 	}
 }

@@ -52,3 +52,27 @@ func TestNoIDGrowsTooOldDuringAFreeze(t *testing.T) {
 		t.Errorf("after the thaw it gave %+v, and the edge is %v", o, r.applied.horizon.Edge)
 	}
 }
+
+func TestATakeBackEndsOnlyThePromotionThatItNames(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "shard")
+	first, second := cluster.Cessions{{To: "a/1"}}, cluster.Cessions{{To: "a/2"}}
+	for i, c := range []struct {
+		kind SwitchKind
+		news cluster.Cessions
+		want cluster.Access
+	}{
+		{NoteCessions, first, cluster.Ceded},
+		{Thaw, nil, cluster.Ceded},
+		{NoteCessions, first.TakenBack(), cluster.Frozen},
+		{Thaw, nil, cluster.Unrestricted},
+		{NoteCessions, first, cluster.Unrestricted},
+		{NoteCessions, second, cluster.Ceded},
+		{NoteCessions, first.TakenBack(), cluster.Ceded},
+		{NoteCessions, second.TakenBack(), cluster.Frozen},
+	} {
+		r.commitRecords(must(DecodeStep(EncodeStep(&Switch{c.kind, uint64(i), c.news}, r.clock.Wall))))
+		if r.chill(); r.Access() != c.want {
+			t.Fatalf("after step %d the origin is %+v; want the access %q", i, r.Origin(), c.want)
+		}
+	}
+}

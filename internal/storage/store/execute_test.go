@@ -100,7 +100,7 @@ func TestAHeadStopsAtAnEntryThatItDidNotExecute(t *testing.T) {
 	if !r.Apply(ofNextHead) {
 		t.Error("a former head refuses its successor's entry")
 	}
-	wantPanic(t, "reads back", func() { r.proposeRecord(&Switch{Kind: TakeBack + 1}) })
+	wantPanic(t, "reads back", func() { r.proposeRecord(&Switch{Kind: NoteCessions + 1}) })
 }
 
 func TestCallsSeeRecordsThatHaveNotCommitted(t *testing.T) {

@@ -59,13 +59,18 @@ func (x *execution) tendArchived(heard []changes.Slot) {
 	}
 	var (
 		news  archivedUpTo
-		named []changes.Slot
+		slots []changes.Slot
 	)
 	for _, slot := range heard {
-		if slot.Time = min(slot.Time, int64(now)); slot.Archive == "" || x.header.level < release.Level3 {
+		slot.Time = min(slot.Time, int64(now))
+		if x.header.level < release.Level3 {
 			news.time = max(news.time, slot.Time)
-		} else if slot.Time > state.TimeOf(slot.Archive) {
-			named = append(named, slot)
+		} else if had := state.TimeOf(slot.Archive); slot.Time > had {
+			slots = append(slots, slot)
+			// A new archive's command asks for its slot, so one that is first heard of is from before level 3. It takes its own place over.
+			if unnamed := state.TimeOf(""); had == 0 && unnamed != 0 && slot.Time >= unnamed {
+				slots = append(slots, changes.Slot{})
+			}
 		}
 	}
 	if state.Archived != 0 && !x.now.Stamp.IsZero() && now > clockAt(x.now.Stamp)+leastLeap {
@@ -75,7 +80,7 @@ func (x *execution) tendArchived(heard []changes.Slot) {
 	if news.time > state.Archived || news.ahead > state.Leap.Until {
 		x.logAs(&news, 0)
 	}
-	for _, slot := range named {
+	for _, slot := range slots {
 		x.logAs(&SetSlot{slot}, 0)
 	}
 }

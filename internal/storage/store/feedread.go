@@ -68,6 +68,9 @@ func (s *Shard) HeldParts() (parts []HeldPart) {
 // FeedEnd returns the last version that ReadFeed has. Any goroutine may call it, and FeedReach.
 func (s *Shard) FeedEnd() wire.Version { return s.db.Load().tail.End() }
 
+// FeedTime returns the time by which the feed judges the age of its records. Any goroutine may call it.
+func (s *Shard) FeedTime() int64 { return s.db.Load().tail.View().Time }
+
 // FeedReach returns what the feed has.
 func (s *Shard) FeedReach() changes.Reach {
 	tail := s.db.Load().tail

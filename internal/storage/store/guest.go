@@ -65,7 +65,7 @@ func (x *execution) hold(r *request, m *cross.Message) error {
 	switch {
 	case x.view.call.turn.Expired:
 		return errHeld
-	case x.overlay.meta.origin.Ceded:
+	case x.overlay.meta.origin.Cessions.Ceded():
 		return restriction(cluster.Ceded)
 	case r.Kind != wire.KindRead && x.overlay.meta.origin.Frozen:
 		return restriction(cluster.Frozen)

@@ -35,9 +35,8 @@ type Origin struct {
 	// Frozen says that the shard records no request. Switches counts the freezes and thaws.
 	Frozen   bool   `json:"frozen,omitempty"`
 	Switches uint64 `json:"switches,omitempty"`
-	// Ceded says that it is frozen and serves no read either. TakenBack is the time of the last TakeBack.
-	Ceded     bool       `json:"ceded,omitempty"`
-	TakenBack ids.Millis `json:"taken_back_ms,omitempty"`
+	// Cessions are those of the cluster that the shard has heard of. While one stands, it is frozen and serves no read either.
+	Cessions cluster.Cessions `json:"cessions,omitempty"`
 }
 
 // Origin returns the origin as of the last entry applied.

@@ -22,6 +22,8 @@ func EncodeStepIn(room []byte, step Record, now time.Time) []byte {
 	header := entryHeader{level: recordKinds[step.kind()].level, clock: clockAt(now)}
 	if begin, ok := step.(*BeginRestore); ok && max(begin.Earliest, begin.Lost) != 0 {
 		header.level = release.Level1
+	} else if s, ok := step.(*Switch); ok && s.Kind == NoteCessions {
+		header.level = release.Level3
 	}
 	var version wire.Version
 	if recordKinds[step.kind()].versioned {

@@ -12,13 +12,21 @@ import (
 
 // What an archive lacks is data: it goes only for its age, whatever the feed's size and the disks' room.
 
+// slots returns a new list of all. Below level 3 only Archived is stored, which stands for an archive without a name.
+func (s *State) slots() []changes.Slot {
+	if s.Archived > newest(s.Slots) {
+		return withSlot(s.Slots, changes.Slot{Time: s.Archived})
+	}
+	return slices.Clone(s.Slots)
+}
+
+func withSlot(slots []changes.Slot, to changes.Slot) []changes.Slot {
+	return append(slices.DeleteFunc(slices.Clone(slots), func(slot changes.Slot) bool { return slot.Archive == to.Archive }), to)
+}
+
 // Awaiting returns the archives that the feed keeps records for, the one furthest behind first.
 func (s *State) Awaiting(now int64) []changes.Slot {
-	slots := slices.Clone(s.Slots)
-	if s.Archived > newest(slots) {
-		slots = append(slots, changes.Slot{Time: s.Archived})
-	}
-	slots = slices.DeleteFunc(slots, func(slot changes.Slot) bool { return slot.Time < s.keptSince(now) })
+	slots := slices.DeleteFunc(s.slots(), func(slot changes.Slot) bool { return slot.Time < s.keptSince(now) })
 	slices.SortStableFunc(slots, func(a, b changes.Slot) int { return cmp.Compare(a.Time, b.Time) })
 	return slots
 }
@@ -53,8 +61,10 @@ func newest(slots []changes.Slot) (time int64) {
 
 // TimeOf returns zero for an archive that has no slot.
 func (s *State) TimeOf(archive changes.ArchiveID) int64 {
-	if i := slices.IndexFunc(s.Slots, func(slot changes.Slot) bool { return slot.Archive == archive }); i >= 0 {
-		return s.Slots[i].Time
+	for _, slot := range s.slots() {
+		if slot.Archive == archive {
+			return slot.Time
+		}
 	}
 	return 0
 }
@@ -65,10 +75,8 @@ func (s *State) NoteSlot(to changes.Slot, now int64) {
 		return
 	}
 	to.Time = max(to.Time, s.TimeOf(to.Archive))
-	s.Slots = append(slices.DeleteFunc(slices.Clone(s.Slots), func(slot changes.Slot) bool {
-		return slot.Archive == to.Archive || slot.Time < s.keptSince(now)
-	}), to)
-	s.Archived = max(s.Archived, to.Time)
+	s.Slots = withSlot(slices.DeleteFunc(s.slots(), func(slot changes.Slot) bool { return slot.Time < s.keptSince(now) }), to)
+	s.Archived = newest(s.Slots)
 }
 
 // Release forgets an archive, until its command is heard again.
@@ -77,11 +85,8 @@ func (s *State) Release(archive changes.ArchiveID) {
 }
 
 func (s *State) forget(gone func(changes.Slot) bool) {
-	unnamed := s.Archived > newest(s.Slots) && !gone(changes.Slot{Time: s.Archived})
-	if s.Slots = slices.DeleteFunc(slices.Clone(s.Slots), gone); !unnamed {
-		s.Archived = newest(s.Slots)
-	}
-	if s.Archived == 0 {
+	s.Slots = slices.DeleteFunc(s.slots(), gone)
+	if s.Archived = newest(s.Slots); s.Archived == 0 {
 		s.Slots, s.Leap = nil, Leap{}
 	}
 }

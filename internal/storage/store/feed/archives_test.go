@@ -27,6 +27,10 @@ func TestWhichArchivesAFeedKeepsRecordsFor(t *testing.T) {
 		"quick released":  {func(s *State) { s.Release("quick") }, []changes.Slot{slow}},
 		"both released":   {func(s *State) { s.Release("slow"); s.Release("quick") }, nil},
 		"one has no name": {func(s *State) { s.NoteArchived(unnamed.Time, 0); s.Release("quick") }, []changes.Slot{slow, unnamed}},
+		"one without a name is overtaken": {func(s *State) {
+			s.NoteArchived(unnamed.Time, 0)
+			s.NoteSlot(changes.Slot{Archive: "quick", Time: now}, now)
+		}, []changes.Slot{slow, unnamed, {Archive: "quick", Time: now}}},
 		"a short keep, and then a long one": {func(s *State) {
 			s.Set(keeping(time.Minute), 1, now, release.Level3)
 			s.Set(keeping(time.Hour), 1, now, release.Level3)

@@ -68,7 +68,7 @@ type State struct {
 	Floors Floors
 	// Began is where the feed was turned on, while the floors are below that. Only parts have records before it.
 	Began Floors
-	// Slots has one for each archive, from level 3 on. Archived is the latest time of any archive, with a slot or without, or zero.
+	// Slots has one for each archive from level 3 on, where those without a name count as one. Archived is the latest time of any archive, with a slot or without, or zero.
 	Slots    []changes.Slot
 	Archived int64
 	Leap     Leap
