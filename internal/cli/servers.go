@@ -2,7 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"os"
+	"syscall"
 
 	"github.com/alecthomas/kong"
 
@@ -31,7 +34,16 @@ type nodeCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context, console *Console, ignored ignoredVariables) error {
-	return serve(c.Log, ignored, console, func() error { return node.Run(ctx, c.Options) })
+	err := serve(c.Log, ignored, console, func() error { return node.Run(ctx, c.Options) })
+	if !errors.Is(err, node.ErrStartAgain) || ctx.Err() != nil {
+		return err
+	}
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	console.flush()
+	return syscall.Exec(program, os.Args, os.Environ())
 }
 
 type membershipCommand struct {

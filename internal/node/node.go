@@ -51,6 +51,8 @@ type node struct {
 	fatal   func(error)
 	rounds  *rounds.Pool
 	retired wake.Flag
+	// startAgain ends Run with ErrStartAgain.
+	startAgain wake.Flag
 
 	logFS, storeFS *diskmeter.Meter
 	space          *space.Account
@@ -96,7 +98,7 @@ func serveNode(ctx context.Context, o Options) error {
 	// The node outlives ctx by the time it takes to hand its roles over.
 	alive, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
-	n := &node{Options: o, rounds: pool, logger: slog.Default().With("node", o.Name), budget: divide(o.Memory), fatal: stop, retired: wake.New()}
+	n := &node{Options: o, rounds: pool, logger: slog.Default().With("node", o.Name), budget: divide(o.Memory), fatal: stop, retired: wake.New(), startAgain: wake.New()}
 	n.memory = ledger.New(n.budget.floor)
 	// A start may wait for disk space without end, or in a database that has met a fatal error.
 	started := make(chan error, 1)
@@ -125,6 +127,7 @@ func serveNode(ctx context.Context, o Options) error {
 	go func() { stop(n.agent.Run(alive)) }()
 	go n.watch(alive)
 	go n.narrate(alive)
+	go n.watchUnread(alive)
 	go n.splitLargeShards(alive)
 	go n.checkRecoveredShards(alive)
 	n.logger.Info("node started", "run", n.self, "address", o.Advertise, "memory", o.Memory, "release", release.Name())
@@ -132,6 +135,10 @@ func serveNode(ctx context.Context, o Options) error {
 	select {
 	case <-alive.Done():
 	case <-n.retired:
+	case <-n.startAgain:
+		n.handOver(alive)
+		finishCalls(alive, server)
+		err = ErrStartAgain
 	case <-ctx.Done():
 		n.handOver(alive)
 		finishCalls(alive, server)
@@ -141,7 +148,7 @@ func serveNode(ctx context.Context, o Options) error {
 		return context.Cause(alive)
 	}
 	stop(nil)
-	return n.close()
+	return errors.Join(err, n.close())
 }
 
 func (n *node) start(ctx context.Context) error {
@@ -243,7 +250,7 @@ func (n *node) openDisk() (runs []cluster.RunID, err error) {
 	}
 	n.log, err = wal.Open(wal.Options{
 		FS: n.logFS, Dir: n.folder.LogDir(), Rounds: n.rounds, TakeSpare: n.space.Spares.Take, Scheduler: n.scheduler,
-		SizeCap: n.budget.logCap, FlushAfter: n.budget.flushAfter, FirstSegment: n.budget.firstSegment, Fatal: n.fatal,
+		SizeCap: n.budget.logCap, FlushAfter: n.budget.flushAfter, FirstSegment: n.budget.firstSegment, LastRun: n.folder.LastRun(), Fatal: n.fatal,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
@@ -253,6 +260,10 @@ func (n *node) openDisk() (runs []cluster.RunID, err error) {
 	}
 	if n.self.Run, runs, err = n.folder.BeginRun(!n.log.Damaged()); err != nil {
 		return nil, err
+	}
+	if through, unread := n.log.Unread(); unread {
+		n.logger.Error("a part of the log cannot be read; this node keeps it, and does not vouch for its earlier runs until it can")
+		runs = folder.RunsAfter(runs, through)
 	}
 	return runs, n.log.ForgetDamage()
 }

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,11 +22,12 @@ const asidePause = 2 * time.Second
 
 // SetAside does not stop the node if it fails, since the copy then merely stays under its alarm.
 func (h host) SetAside(job chain.JobID, epoch cluster.Epoch, after cluster.Seq) {
-	_, spans := h.log.Held()
+	log := h.log
+	_, spans := log.Held()
 	asker, name := h.chain, cluster.AsideFile{Shard: h.shard, Epoch: epoch, Run: h.set.Self.Run}.Name()
 	h.folder.start("set aside entries of", func() error {
 		defer h.set.asidePermits.take()()
-		err := h.set.Stores.SetAside(h.shard, name, h.logged(spans, after))
+		err := h.set.Stores.SetAside(h.shard, name, h.logged(log, spans, after))
 		answer := func() { h.finish(asker, func() { asker.WasSetAside(job, err) }) }
 		if err != nil {
 			h.logger.Error("the writes that a recovery left out cannot be set aside", "error", err)
@@ -40,13 +42,16 @@ func (h host) SetAside(job chain.JobID, epoch cluster.Epoch, after cluster.Seq) 
 
 // logged yields the entries in spans, after a number, that the log still has. It reads one at
 // a time, since a read stops at an entry that is lost.
-func (r *replica) logged(spans []cluster.Span, after cluster.Seq) iter.Seq2[cluster.Entry, error] {
+func (r *replica) logged(log ShardLog, spans []cluster.Span, after cluster.Seq) iter.Seq2[cluster.Entry, error] {
 	return func(yield func(cluster.Entry, error) bool) {
 		lease := r.set.Ledger.Replication.Lease()
 		defer lease.Release()
 		for _, span := range spans {
 			for seq := max(span.First, after+1); seq <= span.Last; seq++ {
 				entries, err := r.fetchEntries(r.set.Self, cluster.Span{First: seq, Last: seq})
+				if err == nil && len(entries) == 0 && holds(log, seq) {
+					err = fmt.Errorf("entry %d cannot be read", seq)
+				}
 				if err != nil {
 					yield(cluster.Entry{}, err)
 					return
@@ -57,6 +62,12 @@ func (r *replica) logged(spans []cluster.Span, after cluster.Seq) iter.Seq2[clus
 			}
 		}
 	}
+}
+
+// holds tells an entry that the log keeps although it cannot read it, from one that is gone.
+func holds(log ShardLog, seq cluster.Seq) bool {
+	_, spans := log.Held()
+	return slices.ContainsFunc(spans, func(s cluster.Span) bool { return s.First <= seq && seq <= s.Last })
 }
 
 func (s *realStores) SetAside(shard cluster.ShardID, name string, entries iter.Seq2[cluster.Entry, error]) error {

@@ -26,4 +26,4 @@ func bypassCache(f vfs.File) (block int) {
 }
 
 // Apply implements vfs.OpenOption. Pages that wait to be written stay.
-func (dropCache) Apply(f vfs.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
+func (Uncached) Apply(f vfs.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }

@@ -8,4 +8,4 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 func bypassCache(vfs.File) (block int) { return blockSize }
 
 // Apply implements vfs.OpenOption, and does nothing either.
-func (dropCache) Apply(vfs.File) {}
+func (Uncached) Apply(vfs.File) {}

@@ -66,6 +66,8 @@ type drafts struct {
 	all   map[draftID]bool
 	lent  map[draftID]bool
 	spare []*draft
+	// kept has those that may be from before a bookmark.
+	kept map[draftID]bool
 	// longest is about the most that a draft has needed lately. A flush cuts off the rest of its file.
 	longest uint32
 	// wanted says that spares are to be kept.
@@ -230,7 +232,7 @@ func (l *Log) takeDeadDraftsLocked() (dead []draftID) {
 		needed[d.id] = true
 	}
 	for id := range l.drafts.all {
-		if !needed[id] && !l.drafts.lent[id] {
+		if !needed[id] && !l.drafts.lent[id] && !l.drafts.kept[id] {
 			dead = append(dead, id)
 			delete(l.drafts.all, id)
 		}

@@ -257,7 +257,8 @@ func (l *Log) writeZeros(h vfs.File, start, size uint32) error {
 	return h.Sync()
 }
 
-// errUnreadable says that the disk gives an error for a part of a file.
+// errUnreadable says that the disk gives an error for a part of a file. It
+// counts as ErrDamaged for whoever needs those bytes now, but leaves no verdict on the disk.
 var errUnreadable = fmt.Errorf("%w: a block cannot be read", ErrDamaged)
 
 // load returns the first n bytes of f, or as many as it has. buf is nil or an
@@ -310,7 +311,7 @@ func blame(name string, err error) error {
 	return err
 }
 
-// listFiles returns the log's segments and spills, with their sizes, and notes its drafts.
+// listFiles returns the log's segments and spills, with their sizes, and notes its drafts and bookmarks.
 func (l *Log) listFiles() ([]*file, error) {
 	names, err := l.fs.List(l.dir)
 	if err != nil {
@@ -318,6 +319,10 @@ func (l *Log) listFiles() ([]*file, error) {
 	}
 	var files []*file
 	for _, name := range names {
+		if b, ok := parseBookmarkName(name); ok {
+			l.bookmarks = append(l.bookmarks, b)
+			continue
+		}
 		id, ours, err := parseName(name)
 		if err != nil {
 			return nil, err

@@ -36,7 +36,7 @@ func FuzzRecords(f *testing.F) {
 func FuzzOpen(f *testing.F) {
 	own, history := &file{fileID: fuzzFile}, cluster.History{Promised: 1, Table: cluster.EpochTable{{Epoch: 1, Seq: 1}}}
 	c := checkpoint{files: []*file{own}, shards: map[cluster.ShardID]*holdings{0: {history: history, index: index{
-		{cluster.Span{First: 2, Last: 3}, 1, &track{file: own, table: own, first: 2, tableAt: headerSize}},
+		{Span: cluster.Span{First: 2, Last: 3}, epoch: 1, track: &track{file: own, table: own, first: 2, tableAt: headerSize}},
 	}}}}
 	slots := appendSlot(nil, &record{offset: 48})
 	f.Add(slots, c.encode(), uint8(kindHistory), appendHistory(nil, history))

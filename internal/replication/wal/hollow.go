@@ -208,7 +208,7 @@ type securedValues struct {
 }
 
 func (l *Log) newSecuredValues() *securedValues {
-	return &securedValues{draftReader{log: l, options: []vfs.OpenOption{dropCache{}}}, map[draftID]bool{}}
+	return &securedValues{draftReader{log: l, options: []vfs.OpenOption{Uncached{}}}, map[draftID]bool{}}
 }
 
 // secure returns ErrDamaged if r lacks a value. Otherwise it syncs those, which a killed process may have left in the page cache.
@@ -225,6 +225,6 @@ func (v *securedValues) secure(f *file, r *record) error {
 	})
 }
 
-// dropCache opens a file without what the page cache has of it. After a failed sync that may be bytes
+// Uncached opens a file without what the page cache has of it. After a failed sync that may be bytes
 // which the disk lacks, and which no later sync writes. The node has stopped, but the cache outlasts it.
-type dropCache struct{}
+type Uncached struct{}

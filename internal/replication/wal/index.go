@@ -39,6 +39,8 @@ type run struct {
 	cluster.Span
 	epoch cluster.Epoch
 	*track
+	// unread says that reads of these entries have failed. They are kept for the next start, and until then count as lost.
+	unread bool
 }
 
 // slotOffset says where in the track's slots the one for seq begins.
@@ -59,7 +61,7 @@ func (x index) search(seq cluster.Seq) int {
 
 func (x index) has(p cluster.Position) bool {
 	i := x.search(p.Seq)
-	return i < len(x) && x[i].First <= p.Seq && x[i].epoch == p.Epoch
+	return i < len(x) && x[i].First <= p.Seq && x[i].epoch == p.Epoch && !x[i].unread
 }
 
 // within returns a copy of the runs, clipped to span.
@@ -83,10 +85,10 @@ func (x *index) cut(span cluster.Span) {
 	for ; to < len(*x) && (*x)[to].First <= span.Last; to++ {
 		r := (*x)[to]
 		if r.First < span.First {
-			rest = append(rest, run{cluster.Span{First: r.First, Last: span.First - 1}, r.epoch, r.track})
+			rest = append(rest, run{cluster.Span{First: r.First, Last: span.First - 1}, r.epoch, r.track, r.unread})
 		}
 		if r.Last > span.Last {
-			rest = append(rest, run{cluster.Span{First: span.Last + 1, Last: r.Last}, r.epoch, r.track})
+			rest = append(rest, run{cluster.Span{First: span.Last + 1, Last: r.Last}, r.epoch, r.track, r.unread})
 		}
 	}
 	*x = slices.Replace(*x, from, to, rest...)
@@ -105,7 +107,7 @@ func (x *index) add(f *file, r *record) {
 	i := x.search(r.Seq)
 	if i > 0 {
 		prev := &(*x)[i-1]
-		if prev.Last+1 == r.Seq && prev.epoch == r.Epoch && prev.file == f &&
+		if prev.Last+1 == r.Seq && prev.epoch == r.Epoch && prev.file == f && !prev.unread &&
 			int(prev.slotOffset(r.Seq)) == len(prev.slots) {
 			prev.slots = appendSlot(prev.slots, r)
 			prev.Last = r.Seq
@@ -113,7 +115,7 @@ func (x *index) add(f *file, r *record) {
 		}
 	}
 	t := &track{file: f, first: r.Seq, start: r.offset, slots: appendSlot(nil, r)}
-	*x = slices.Insert(*x, i, run{span, r.Epoch, t})
+	*x = slices.Insert(*x, i, run{Span: span, epoch: r.Epoch, track: t})
 }
 
 // common returns the runs' entries that are also in other, with the same epoch.

@@ -108,7 +108,7 @@ func (l *Log) takeDeadLocked() []*file {
 	}
 	var dead []*file
 	l.others = slices.DeleteFunc(l.others, func(f *file) bool {
-		if !needed[f] {
+		if needed[f] = needed[f] || l.keepsLocked(f); !needed[f] {
 			dead = append(dead, f)
 		}
 		return !needed[f]
@@ -119,15 +119,16 @@ func (l *Log) takeDeadLocked() []*file {
 // evictLocked makes room under the target for the segment after the spare.
 // An evicted segment is pinned, and can be recycled after the next checkpoint.
 func (l *Log) evictLocked(p *spiller) error {
-	for l.err == nil && len(l.segments) > 2 {
+	for l.err == nil {
+		segments := l.evictableLocked()
 		total := 2 * l.fullSegmentLocked()
-		for _, f := range l.segments {
+		for _, f := range segments {
 			total += f.weight()
 		}
-		if total <= l.target {
+		if len(segments) <= 2 || total <= l.target {
 			break
 		}
-		oldest := l.segments[0]
+		oldest := segments[0]
 		if s, runs := l.findUnabsorbedLocked(oldest); s != nil {
 			if total <= l.sizeCap {
 				break
@@ -147,10 +148,23 @@ func (l *Log) evictLocked(p *spiller) error {
 				return r.needs(oldest)
 			})
 		}
-		l.segments = slices.Delete(l.segments, 0, 1)
+		l.segments = slices.DeleteFunc(l.segments, func(f *file) bool { return f == oldest })
 		l.others, l.pinned = append(l.others, oldest), append(l.pinned, oldest)
 	}
 	return nil
+}
+
+// evictableLocked leaves out the segments with unabsorbed entries that cannot be read. Like spills, they come on top of the cap.
+func (l *Log) evictableLocked() []*file {
+	segments := slices.Clone(l.segments)
+	for _, s := range l.shards {
+		for _, r := range s.index {
+			if r.unread && r.Last > s.absorbed {
+				segments = slices.DeleteFunc(segments, r.needs)
+			}
+		}
+	}
+	return segments
 }
 
 // pinSpillLocked covers a salvaged spill, whose table is in a segment: the

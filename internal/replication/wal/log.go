@@ -16,7 +16,8 @@
 //  4. A file is removed or recycled only when the newest synced checkpoint and
 //     the synced records after it no longer need it.
 //  5. An entry is forgotten only if it is absorbed, off its shard's epoch table,
-//     erased, or damaged. The size cap moves the others to spill files.
+//     erased, or damaged. The size cap moves the others to spill files. One that
+//     cannot be read is not damaged, and stays where it is.
 //  6. After a failed write or sync, no further ticket is synced.
 //  7. A shard's ticket is synced only once the values of its earlier records
 //     are, and a checkpoint is written only once all earlier values are. So
@@ -62,7 +63,7 @@ const (
 	MostAtOnce = maxBacklog - CrowdedAt - maxBacklog/16
 )
 
-// Options configure a log. All but TakeSpare, Scheduler and FirstSegment are required.
+// Options configure a log. All but TakeSpare, Scheduler, FirstSegment and LastRun are required.
 type Options struct {
 	FS  vfs.FS
 	Dir string
@@ -79,6 +80,8 @@ type Options struct {
 	// FlushAfter is how many bytes may follow a shard's oldest unabsorbed
 	// entry before the shard wants a flush.
 	FlushAfter int64
+	// LastRun is the node's last run before this one. See Unread.
+	LastRun cluster.RunID
 	// Fatal is called once, on a goroutine of its own, if the log cannot go
 	// on. Nothing is retried, and no ticket is synced afterwards.
 	Fatal func(error)
@@ -147,6 +150,8 @@ type Log struct {
 	pinned    []*file
 	hasChores bool
 	zeros     *background.Class
+	// bookmarks is oldest first.
+	bookmarks []bookmark
 	// damaged is the verdict that checkpoints carry.
 	damaged, damagedAtOpen bool
 }
@@ -177,7 +182,7 @@ func Open(o Options) (*Log, error) {
 	l.target, l.flushAfter = o.SizeCap, o.FlushAfter
 	l.chores.L, l.progress.L = &l.mu, &l.mu
 	l.firstSize = max(min(cmp.Or(o.FirstSegment, firstSegmentSize), firstSegmentSize)/blockSize, 1) * blockSize
-	if err := l.start(); err != nil {
+	if err := l.start(o.LastRun); err != nil {
 		return nil, fmt.Errorf("open the log in %q: %w", o.Dir, errors.Join(err, l.closeSegments()))
 	}
 	l.writer = writer{task: o.Rounds.NewTask(l.runWriter), next: new(round)}

@@ -12,7 +12,9 @@ type Loss struct {
 	Cause error
 }
 
-// Losses returns those since its last call. They count towards Floor, so a
+func (l Loss) unread() bool { return errors.Is(l.Cause, errUnreadable) }
+
+// Losses returns those since its last call. Damaged entries count towards Floor, so a
 // later Open needs no verdict on the whole log.
 func (s *Shard) Losses() (losses []Loss) {
 	if !s.hasLosses.Load() {
@@ -39,7 +41,7 @@ func (l *Log) sift(id cluster.ShardID, failed run) (losses []Loss, _ error) {
 		case budget > 0:
 			budget /= 16
 		default:
-			if n := len(losses); n == 0 || losses[n-1].Last+1 < failed.First {
+			if n := len(losses); n == 0 || losses[n-1].Last+1 < failed.First || losses[n-1].unread() != errors.Is(err, errUnreadable) {
 				losses = append(losses, Loss{cluster.Span{First: failed.First}, err})
 			}
 			losses[len(losses)-1].Last = failed.First
@@ -49,7 +51,8 @@ func (l *Log) sift(id cluster.ShardID, failed run) (losses []Loss, _ error) {
 	return losses, nil
 }
 
-// loseLocked drops the entries that sift has found in a run. Those that have
+// loseLocked drops the entries that sift has found in a run, or marks them if they were only unreadable.
+// Those that have
 // moved since were read from a file that was being recycled, and are not lost.
 func (s *Shard) loseLocked(failed run, losses []Loss) {
 	for _, loss := range losses {
@@ -57,23 +60,45 @@ func (s *Shard) loseLocked(failed run, losses []Loss) {
 			if r.file != failed.file || r.epoch != failed.epoch {
 				continue
 			}
-			next := s.holdings
-			next.index = s.index.within(from(0))
-			next.lose(r.Span)
-			s.replaceLocked(next)
+			if loss.unread() {
+				r.unread = true
+				r.scar()
+				s.index.put(r)
+				s.noteLocked(kindMark, nil) // its sync wakes the shard
+			} else {
+				s.dropLostLocked(r.Span)
+			}
 			s.losses = append(s.losses, Loss{r.Span, loss.Cause})
 			s.hasLosses.Store(true)
-			s.noteLocked(kindLoss, appendSpan(nil, r.Span))
 		}
+	}
+}
+
+func (s *Shard) dropLostLocked(span cluster.Span) {
+	next := s.holdings
+	next.index = s.index.within(from(0))
+	next.lose(span)
+	s.replaceLocked(next)
+	s.noteLocked(kindLoss, appendSpan(nil, span))
+}
+
+// dropUnreadLocked comes before an entry is logged again. A start would keep the first record.
+func (s *Shard) dropUnreadLocked(seq cluster.Seq) {
+	if i := s.index.search(seq); i < len(s.index) && s.index[i].unread && s.index[i].First <= seq {
+		s.dropLostLocked(cluster.Span{First: seq, Last: seq})
+	}
+}
+
+func (t *track) scar() {
+	if t.file.scarred = true; t.table != nil {
+		t.table.scarred = true
 	}
 }
 
 // lose leaves it to the database to have the entries in span.
 func (h *holdings) lose(span cluster.Span) {
 	for _, r := range h.index.within(span) {
-		if r.file.scarred = true; r.table != nil {
-			r.table.scarred = true
-		}
+		r.scar()
 	}
 	h.index.cut(span)
 	h.reach = max(h.reach, span.Last)

@@ -79,3 +79,15 @@ func (d *decoder) memo() cluster.Memo {
 	}
 	return m
 }
+
+// newerMemo joins a memo with one that was begun later without it.
+func newerMemo(m, later cluster.Memo) cluster.Memo {
+	if later.Epoch > m.Epoch {
+		m, later = later, m
+	}
+	if m.Sealed == 0 && later.Sealed > m.Epoch {
+		m.Sealed = later.Sealed
+	}
+	m.Opened, m.Highest, m.Count = max(m.Opened, later.Opened), max(m.Highest, later.Highest), max(m.Count, later.Count)
+	return m
+}

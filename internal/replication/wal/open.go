@@ -13,7 +13,7 @@ import (
 // start recovers what is on disk and begins a new segment, so that a torn end
 // is never written to again. No goroutine runs yet. Nothing is removed before
 // the new checkpoint, with the verdict in it, is durable.
-func (l *Log) start() error {
+func (l *Log) start(lastRun cluster.RunID) error {
 	if err := durable.MakeDir(l.fs, l.dir); err != nil {
 		return err
 	}
@@ -24,18 +24,10 @@ func (l *Log) start() error {
 	slices.SortFunc(found, func(a, b *file) int {
 		return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(bit(a.spill), bit(b.spill)))
 	})
-	state, number, err := l.recoverIntact(found)
-	if errors.Is(err, ErrDamaged) {
-		state, number, err = l.salvage(found)
-	}
+	state, number, ended, err := l.recoverAll(found, lastRun)
 	if err != nil {
 		return err
 	}
-	witnessed, err := l.readWitness()
-	if err != nil {
-		return err
-	}
-	state.damaged = state.damaged || state.end().before(witnessed)
 	state.dropIdleEnd()
 	garbage := l.adopt(state, found)
 	l.findProofs()
@@ -48,6 +40,9 @@ func (l *Log) start() error {
 	l.filling = new(round)
 	l.beginSegmentLocked(first)
 	if err := l.writeNow(); err != nil {
+		return err
+	}
+	if err := l.removeBookmarks(ended); err != nil {
 		return err
 	}
 	if err := l.removeFiles(garbage, l.takeDeadDraftsLocked()...); err != nil {
@@ -93,7 +88,13 @@ func (l *Log) adopt(state *checkpoint, found []*file) []*file {
 	for _, f := range slices.Concat(l.segments, l.others) {
 		needed[f.fileID] = true
 	}
-	return slices.DeleteFunc(found, func(f *file) bool { return needed[f.fileID] })
+	return slices.DeleteFunc(found, func(f *file) bool {
+		if !needed[f.fileID] && l.keepsLocked(f) {
+			// The keeper removes it when the bookmark goes, and must not recycle it.
+			f.scarred, needed[f.fileID], l.others = true, true, append(l.others, f)
+		}
+		return needed[f.fileID]
+	})
 }
 
 // dropIdleEnd lets the new segment take the place of the last one, if no entry that is still held needs that. The new

@@ -13,7 +13,7 @@ import (
 // if the first is held. It waits for the disk. The caller owns the payloads.
 //
 // Entries that turn out to be damaged or unreadable are lost, and no others: the log no longer
-// holds them, and tells their shard through Losses.
+// gives them, and tells their shard through Losses. The next Open has the unreadable ones again.
 func (l *Log) Read(id cluster.ShardID, span cluster.Span, maxBytes int) ([]cluster.Entry, error) {
 	for {
 		runs, err := l.findRuns(id, span)
@@ -45,7 +45,7 @@ func (l *Log) findRuns(id cluster.ShardID, span cluster.Span) (index, error) {
 	}
 	runs, next := s.index.within(span), span.First
 	for i, r := range runs {
-		if r.First != next {
+		if r.First != next || r.unread {
 			return runs[:i].frozen(), nil
 		}
 		next = r.Last + 1

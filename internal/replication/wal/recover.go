@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -21,12 +22,18 @@ const (
 // recoverIntact loads the newest checkpoint and replays its segment, up to a
 // torn end. It returns the state and the next segment's number, or ErrDamaged.
 // found is in order of number.
-func (l *Log) recoverIntact(found []*file) (*checkpoint, uint64, error) {
+func (l *Log) recoverIntact(found []*file) (_ *checkpoint, _ uint64, err error) {
 	sizes := map[fileID]uint32{}
 	for _, f := range found {
 		sizes[f.fileID] = f.size
 	}
 	var data []byte
+	var unreadSpare error
+	defer func() {
+		if errors.Is(err, ErrDamaged) {
+			err = cmp.Or(unreadSpare, err)
+		}
+	}()
 	for _, f := range slices.Backward(found) {
 		// By invariant 3, only files with the highest number may lack a checkpoint.
 		newest := found[len(found)-1]
@@ -39,7 +46,8 @@ func (l *Log) recoverIntact(found []*file) (*checkpoint, uint64, error) {
 		var err error
 		data, err = l.load(f, f.size, data)
 		if errors.Is(err, errUnreadable) && f.number == newest.number && !hasRecords(data, f.salt) {
-			// It may be a spare whose making has failed. It counts as missing, which is damage if its predecessor names it.
+			// It may be a spare whose making has failed. It holds nothing unless its predecessor names it.
+			unreadSpare = err
 			delete(sizes, f.fileID)
 			continue
 		} else if err != nil {
@@ -101,8 +109,7 @@ func (l *Log) findTears(f *file, data []byte) (_ tears, err error) {
 		}
 		switch err := values.secure(f, &r); {
 		case err == nil:
-		case errors.Is(err, ErrDamaged):
-			// That includes an error of the disk, which is how some file systems answer for a write that has failed.
+		case errors.Is(err, ErrDamaged) && !errors.Is(err, errUnreadable):
 			torn[r.shard] = r.offset
 		default:
 			return nil, err
@@ -218,8 +225,8 @@ func (l *Log) holdsRecord(h *holdings, e lostEntry) (bool, error) {
 	}
 	slot, err := l.readSlots(runs[0], 1)
 	if errors.Is(err, ErrDamaged) {
-		// Without its table the entry cannot be read either way.
-		return true, nil
+		// Without its table the entry cannot be read either way. One that is only unreadable is left to the reads.
+		return !errors.Is(err, errUnreadable), nil
 	}
 	offset, _ := slotAt(slot, 0)
 	return offset == e.offset, err

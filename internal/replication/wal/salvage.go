@@ -3,27 +3,30 @@ package wal
 import "errors"
 
 // salvage rebuilds a damaged log from every valid record in every file, and
-// relies on no table. It returns the state and the next segment's number.
+// relies on no table. It returns the state, and whether anything could not be read.
 // found is in order of number, with each spill after the segment it came from.
 //
 // A position names one entry for good, so an intact entry is never wrong. But
 // the History that dropped it, or that covered it, may be lost. So a shard
 // keeps the entries that are on its newest intact History.
-func (l *Log) salvage(found []*file) (_ *checkpoint, _ uint64, err error) {
+func (l *Log) salvage(found []*file) (_ *checkpoint, unread bool, err error) {
 	state, values := emptyState(), l.newSecuredValues()
 	defer func() { err = errors.Join(err, values.close()) }()
 	var data []byte
 	for _, f := range found {
+		f := &file{fileID: f.fileID, size: f.size}
 		data, err = l.load(f, f.size, data)
 		if f.scarred = errors.Is(err, errUnreadable); err != nil && !f.scarred {
-			return nil, 0, err
+			return nil, false, err
 		}
+		unread = unread || f.scarred
 		for r := range records(data, f.salt) {
 			f.used, f.valid = r.end(), f.valid+uint32(r.size())
 			if err := values.secure(f, r); errors.Is(err, ErrDamaged) {
+				unread = unread || errors.Is(err, errUnreadable)
 				continue
 			} else if err != nil {
-				return nil, 0, err
+				return nil, false, err
 			}
 			if r.kind == kindCheckpoint {
 				err = state.narrow(r.Payload)
@@ -31,14 +34,14 @@ func (l *Log) salvage(found []*file) (_ *checkpoint, _ uint64, err error) {
 				err = state.replay(f, r)
 			}
 			if err != nil {
-				return nil, 0, damage(f, err.Error())
+				return nil, false, damage(f, err.Error())
 			}
 		}
 		if f.used == 0 {
 			continue
 		}
 		if err := l.syncFile(f); err != nil {
-			return nil, 0, err
+			return nil, false, err
 		}
 		state.files = append(state.files, f)
 	}
@@ -47,8 +50,7 @@ func (l *Log) salvage(found []*file) (_ *checkpoint, _ uint64, err error) {
 		// The record that took this back may be lost, and the database be a new one.
 		h.disowned = false
 	}
-	state.damaged = true
-	return state, found[len(found)-1].number + 1, nil
+	return state, unread, nil
 }
 
 // narrow takes the histories of a checkpoint, and drops the entries that it does not list.

@@ -302,7 +302,7 @@ type cachedDrafts struct {
 }
 
 func (fs cachedDrafts) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if strings.HasSuffix(name, ".draft") && !slices.Contains(options, vfs.OpenOption(dropCache{})) {
+	if strings.HasSuffix(name, ".draft") && !slices.Contains(options, vfs.OpenOption(Uncached{})) {
 		return fs.cache.Open(name)
 	}
 	return fs.FS.Open(name)

@@ -48,6 +48,7 @@ type Meter struct {
 	// ReadTimes has the reads at an offset, which are those that calls wait for.
 	ReadTimes gauge.Waits
 	read      atomic.Uint64
+	failures  failures
 }
 
 // BytesRead counts the bytes of the reads in ReadTimes.
@@ -63,7 +64,7 @@ func (m *Meter) open(p *Progress, c vfs.DiskWriteCategory, open func() (vfs.File
 	if err != nil {
 		return nil, err
 	}
-	return &file{f, m, &m.written[workIndex(c)]}, nil
+	return &file{File: f, meter: m, written: &m.written[workIndex(c)]}, nil
 }
 
 // Create implements vfs.FS.
@@ -73,7 +74,11 @@ func (m *Meter) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
 
 // Open implements vfs.FS.
 func (m *Meter) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	return m.open(&m.Reads, Other, func() (vfs.File, error) { return m.FS.Open(name, opts...) })
+	f, err := m.open(&m.Reads, Other, func() (vfs.File, error) { return m.FS.Open(name, opts...) })
+	if m.failures.note(name, extent{}, err); err == nil {
+		f.(*file).name = name
+	}
+	return f, err
 }
 
 // OpenReadWrite implements vfs.FS.
@@ -93,6 +98,16 @@ type file struct {
 	vfs.File
 	meter   *Meter
 	written *atomic.Uint64
+	// name is set if the file is only read, and position is that of its next Read.
+	name     string
+	position int64
+}
+
+func (f *file) Read(p []byte) (int, error) {
+	n, err := f.File.Read(p)
+	f.meter.failures.note(f.name, extent{f.position, len(p)}, err)
+	f.position += int64(n)
+	return n, err
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
@@ -102,6 +117,7 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
 	f.meter.ReadTimes.Add(time.Since(origin) - began)
 	f.meter.read.Add(uint64(n))
+	f.meter.failures.note(f.name, extent{offset, len(p)}, err)
 	return n, err
 }
 

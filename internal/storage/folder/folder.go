@@ -206,5 +206,29 @@ func (f *Folder) BeginRun(logIntact bool) (cluster.RunID, []cluster.RunID, error
 	return run, slices.Clone(next.Runs), nil
 }
 
+// LastRun returns the newest run of the list, or zero.
+func (f *Folder) LastRun() cluster.RunID {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.id.Runs) == 0 {
+		return 0
+	}
+	return f.id.Runs[len(f.id.Runs)-1]
+}
+
+// RunsAfter returns those that follow run, which are all if it has been forgotten.
+func RunsAfter(runs []cluster.RunID, run cluster.RunID) []cluster.RunID {
+	return runs[slices.Index(runs, run)+1:]
+}
+
+// ForgetRuns takes the runs up to that one off the list.
+func (f *Folder) ForgetRuns(through cluster.RunID) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	next := f.id
+	next.Runs = RunsAfter(next.Runs, through)
+	return f.storeLocked(next)
+}
+
 // Close unlocks the folder.
 func (f *Folder) Close() error { return f.lock.Close() }
