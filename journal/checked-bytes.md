@@ -55,4 +55,4 @@ A spare segment that no record names yet is now judged the same way.
 
 A failed read gave up the whole run that it had asked for. It now reads the run again in smaller parts, and loses only entries that fail alone. That needed two more changes, or the read would have failed for ever with nothing to blame: a read that spans another shard's bad block falls back to single records, and a table's slot must have its record's exact size.
 
-A confirmed entry that stays unreadable through those reads is lost for good on that node, even if the disk recovers later. Keeping it would need a third state in the index and the checkpoint.
+Both the torn end and the loss were lasting verdicts, and lost acknowledged writes when the errors passed. [Read errors that pass](read-errors-that-pass.md) replaces them.

@@ -91,7 +91,7 @@ func (l shardLog) Append(e cluster.Entry) chain.Ticket {
 	}
 	l.checkAppend(e)
 	l.checkPayloads((*process).checkStores, e.Payload)
-	return l.write(logWrite{by: l.replica, entry: e, commit: min(l.toldCommit, e.Seq)})
+	return l.write(logWrite{by: l.replica, entry: e.Summed(), commit: min(l.toldCommit, e.Seq)})
 }
 
 func (l shardLog) AppendDrafting(e cluster.Entry, _ []packs.Value) chain.Ticket { return l.Append(e) }

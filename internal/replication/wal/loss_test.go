@@ -58,16 +58,20 @@ func heldBy(l *Log, id cluster.ShardID) []cluster.Span {
 	return spans
 }
 
-// evict logs for a third shard until the oldest segment has been evicted.
+// evict logs for a third shard until the oldest segment that can be evicted is another.
 func evict(t *testing.T, l *Log) {
 	oldest := func() *file {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		return l.segments[0]
+		return l.evictableLocked()[0]
 	}
 	first, busy := oldest(), l.Shard(2)
 	busy.Absorbed(1 << 40)
-	for seq := cluster.Seq(1); oldest() == first; seq++ {
+	seq := cluster.Seq(1)
+	if held := heldBy(l, 2); len(held) > 0 {
+		seq += held[len(held)-1].Last
+	}
+	for ; oldest() == first; seq++ {
 		busy.Append(sized(seq, 10000))
 		must(t, l.awaitAll())
 	}
@@ -117,6 +121,19 @@ func TestABadBlockCostsOnlyTheShardThatNeedsIt(t *testing.T) {
 				t.Fatalf("the losses are %v", losses)
 			}
 			must(t, l.awaitAll())
+			if is("unreadable") {
+				// The next start has the entry again, and the other shard has lost nothing.
+				must(t, l.Close())
+				fs.path.Store(nil)
+				l = mustOpen(t, o)
+				for id := range cluster.ShardID(2) {
+					if entries, err := l.Read(id, first, 1); len(entries) != 1 || err != nil || l.Damaged() || l.Shard(id).Floor() != 0 {
+						t.Errorf("shard %d has %d entries above the floor %d, with the error %v", id, len(entries), l.Shard(id).Floor(), err)
+					}
+				}
+				must(t, l.Close())
+				return
+			}
 			// The loss must outlast a crash, and not depend on Open finding the damage by itself.
 			toggle()
 			crashed := mustOpen(t, testOptions(mem.CrashClone(vfs.CrashCloneCfg{}), nil))
@@ -141,19 +158,19 @@ func TestABadBlockCostsOnlyTheShardThatNeedsIt(t *testing.T) {
 }
 
 // Nothing says which shards had records in the block.
-func TestAnUnreadableBlockOfTheNewestSegmentIsDamage(t *testing.T) {
+func TestAnUnreadableBlockOfTheNewestSegmentEndsVouching(t *testing.T) {
 	fs := &badBlockFS{FS: vfs.NewMem(), offset: blockSize}
 	l := twoShards(t, testOptions(fs, nil))
 	l.Shard(0).Append(sized(2, 2*blockSize))
 	l.Shard(1).Append(sized(2, 10))
 	must(t, l.Close())
 	fs.path.Store(new(l.path(l.filling.file)))
-	for _, want := range []bool{true, false} {
+	for range 2 {
 		l = mustOpen(t, testOptions(fs, nil))
 		held := slices.Concat(heldBy(l, 0), heldBy(l, 1))
-		if l.Damaged() != want || !slices.Equal(held, []cluster.Span{{First: 1, Last: 1}, {First: 1, Last: 2}}) {
+		if _, unread := l.Unread(); !unread || l.Damaged() || !slices.Equal(held, []cluster.Span{{First: 1, Last: 1}, {First: 1, Last: 2}}) {
 			t.Errorf("damaged is %v, and the shards hold %v", l.Damaged(), held)
 		}
-		must(t, errors.Join(l.ForgetDamage(), l.Close()))
+		must(t, l.Close())
 	}
 }

@@ -25,14 +25,19 @@ func (h *holder) withBadValue() *badBlockFS {
 }
 
 // That is how ext4 answers, until it is mounted again, for a write that found a thin pool full.
-func TestAnUnreadableValueThatWasNeverSyncedIsATornEnd(t *testing.T) {
+// But it may as well be a value that was synced and acknowledged, so only its bytes can tell.
+func TestAnUnreadableLastValueIsATornEndOnlyOnceItIsRead(t *testing.T) {
 	h := newHolder(t)
 	h.appendAt(0, firstEpoch(1))
 	h.Shard(0).Committed(1)
 	h.hold(0, 2)
 	h.syncRecords()
 	fs := h.withBadValue()
-	requireHeld(t, fs, 1)
+	l, _ := openDrafting(t, fs)
+	if _, unread := l.Unread(); !unread {
+		t.Error("the log vouches for its end")
+	}
+	must(t, l.Close())
 	requireHeld(t, fs.FS, 1)
 }
 
@@ -46,9 +51,12 @@ func TestABadBlockUnderASyncedValueCostsThatEntryAlone(t *testing.T) {
 	entries, err := l.Read(0, from(1), 1<<20)
 	must(t, err)
 	losses, held := l.Shard(0).Losses(), heldBy(l, 0)
-	if len(entries) != 1 || len(losses) != 1 || losses[0].Span != (cluster.Span{First: 2, Last: 2}) || l.Shard(0).Floor() != 2 ||
-		!slices.Equal(held, []cluster.Span{{First: 1, Last: 1}, {First: 3, Last: 3}}) {
+	if len(entries) != 1 || len(losses) != 1 || losses[0].Span != (cluster.Span{First: 2, Last: 2}) || l.Shard(0).Floor() != 0 ||
+		!slices.Equal(held, []cluster.Span{{First: 1, Last: 3}}) {
 		t.Errorf("read %d entries; it has lost %v, and holds %v above the floor %d", len(entries), losses, held, l.Shard(0).Floor())
+	}
+	if entries, err = l.Read(0, from(3), 1<<20); len(entries) != 1 || err != nil {
+		t.Errorf("read %d entries after it, with the error %v", len(entries), err)
 	}
 	must(t, l.Close())
 }
@@ -102,7 +110,7 @@ func TestAnErrorThatHasPassedLosesNothing(t *testing.T) {
 	must(t, l.Close())
 }
 
-func TestAnUnreadableSpareIsDamageOnlyOnceTheLogNamesIt(t *testing.T) {
+func TestAnUnreadableSpareCountsOnlyOnceTheLogNamesIt(t *testing.T) {
 	for _, named := range []bool{false, true} {
 		fs := &badBlockFS{FS: vfs.NewMem()}
 		l := twoShards(t, testOptions(fs, nil))
@@ -115,7 +123,8 @@ func TestAnUnreadableSpareIsDamageOnlyOnceTheLogNamesIt(t *testing.T) {
 			must(t, spare.close())
 		}
 		fs.path.Store(new(l.path(spare)))
-		if l = mustOpen(t, testOptions(fs, nil)); l.Damaged() != named || len(heldBy(l, 0)) != 1 {
+		l = mustOpen(t, testOptions(fs, nil))
+		if _, unread := l.Unread(); unread != named || l.Damaged() || len(heldBy(l, 0)) != 1 {
 			t.Errorf("named is %v and damaged %v; shard 0 holds %v", named, l.Damaged(), heldBy(l, 0))
 		}
 		must(t, l.Close())
