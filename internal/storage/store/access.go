@@ -102,7 +102,7 @@ func (s *Switch) check(from *wire.Decoder) {
 	}
 }
 
-func (s *Switch) admit(x *execution) (done bool, _ error) {
+func (x *execution) admitSwitch(s *Switch) (done bool, _ error) {
 	if s.Kind != NoteCessions {
 		return false, nil
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -42,7 +43,7 @@ func TestAnExportHasStandIns(t *testing.T) {
 func TestAnImportTakesTheTimeOfALossUnderRelease07(t *testing.T) {
 	b := newBranches(t)
 	b.wait(2 * time.Hour)
-	lost := appendUvarints(bytes.Clone(lossVerdict), uint64(clockAt(startClock.Wall)+1))
+	lost := binary.AppendUvarint(bytes.Clone(lossVerdict), uint64(clockAt(startClock.Wall)+1))
 	b.home.adopts(&Row{NamedIDRow, []byte("p"), []byte("a loss"), wire.Value{Kind: wire.Bytes, Bytes: lost}})
 	if status := b.update("runner-up"); status != wire.TooOld {
 		t.Errorf("a call from before the loss got the status %d", status)

@@ -143,7 +143,7 @@ func (o onDisk) inspect(dir string, use func(scanner, meta) error) error {
 	return o.d.shard.env.inspectContent(dir, use)
 }
 
-func (e *Env) inspectContent(dir string, use func(scanner, meta) error) error {
+func (e *engineEnv) inspectContent(dir string, use func(scanner, meta) error) error {
 	return e.inspect(dir, func(db *disk.DB, m meta) error {
 		return use(func(start, end []byte, visit func(key, value []byte) (bool, error)) error {
 			return db.Read(func(r *disk.Reader) error { return scanContent(db, r, start, end, visit) })

@@ -23,3 +23,11 @@ func (b *brought) rowsNeed() release.Level { return b.needs }
 func (b *brought) raise(m *meta) {
 	m.earliest, m.copied = max(m.earliest, b.earliest), max(m.copied, b.copied)
 }
+
+// levelOfRows returns the least level at which a shard may log the rows that a record brings from another cluster.
+func levelOfRows(r Record) release.Level {
+	if foreign, ok := r.(interface{ rowsNeed() release.Level }); ok {
+		return foreign.rowsNeed()
+	}
+	return release.Level0
+}

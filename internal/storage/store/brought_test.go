@@ -30,7 +30,7 @@ var rowFields = map[reflect.Type][release.Highest + 1]string{
 
 func rowsOfLevel2() map[string]Row {
 	partition, id := []byte("p"), uuidAt(startClock.Wall, 1)
-	named := func(v wire.Value) Row { return Row{NamedIDRow, partition, markName(nil), v} }
+	named := func(v wire.Value) Row { return Row{NamedIDRow, partition, MarkName(nil), v} }
 	hold := func(encoded []byte) Row {
 		return Row{HoldRow, partition, encoded[:len(cross.Name{})], wire.Value{Kind: wire.Bytes, Bytes: encoded}}
 	}

@@ -83,13 +83,12 @@ type scratch struct {
 	ops              []wire.Op
 	changes          []change
 	hashes, idHashes []uint64
-	reply, feedBody  []byte
+	reply            []byte
+	feedRoom         feedRoom
 	gathered         []byte
 	executor         txn.Executor
 	view             view
 	reader           entryReader
-	// ignored takes what an entry does to the meta, where only its changes are wanted.
-	ignored meta
 	crossScratch
 }
 
@@ -102,9 +101,8 @@ func (w *scratch) release() {
 		w.reply = nil
 	}
 	w.crossScratch.shrink()
-	if w.executor.Noting = false; cap(w.feedBody) > fullEntry {
-		w.feedBody = nil
-	}
+	w.feedRoom.shrink()
+	w.executor.Noting = false
 	scratchPool.Put(w)
 }
 

@@ -56,9 +56,15 @@ type Capture struct {
 // Capture keeps the applied state. It returns at once: the flush and the
 // checkpoint follow in the background, ahead of any later flush.
 func (s *Shard) Capture() *Capture {
-	d := s.db.Load()
-	c := &Capture{Outline: s.Outline(), db: d, dir: s.env.scratchDir(s.dir, ForBackup), taken: make(chan struct{})}
+	outline := s.Outline()
 	s.freeze()
+	return s.enqueueCapture(outline)
+}
+
+// enqueueCapture keeps the state with this outline, whose flush must be the last that was queued.
+func (s *tenant) enqueueCapture(outline Outline) *Capture {
+	d := s.database()
+	c := &Capture{Outline: outline, db: d, dir: s.env.scratchDir(s.dir, ForBackup), taken: make(chan struct{})}
 	d.enqueue(func() error {
 		defer close(c.taken)
 		c.files.Lock()
@@ -187,7 +193,7 @@ func (c *Capture) Scan(wanted Selection, from Cursor, visit Visitor) error {
 	defer context.AfterFunc(d.ctx, visit.Interrupt)()
 	var refused error
 	err := d.readCheckpoint(c.dir, c.Position, func(content scanner, m meta) error {
-		return m.scanRows(content, c.Owners.Founders, wanted, from, func(r *Row, at Cursor) bool {
+		return scanRows(&m, content, c.Owners.Founders, wanted, from, func(r *Row, at Cursor) bool {
 			refused = visit.Record(r, at)
 			return refused == nil
 		})
@@ -200,7 +206,7 @@ func (c *Capture) Scan(wanted Selection, from Cursor, visit Visitor) error {
 }
 
 // scanRows visits the records of a checkpoint with this meta, until visit returns false.
-func (m *meta) scanRows(content scanner, founders int, wanted Selection, from Cursor, visit func(*Row, Cursor) bool) error {
+func scanRows(m *meta, content scanner, founders int, wanted Selection, from Cursor, visit func(*Row, Cursor) bool) error {
 	var (
 		record Row
 		at     Cursor

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store/ids"
 )
@@ -48,8 +47,10 @@ func TestEachPathKeepsWhatItIsSaidTo(t *testing.T) {
 
 	acquire, moved := Move{Message: move.Message{Verb: move.Acquire, From: 1}}, meta{level: release.Highest}
 	source.carried().putIn(&acquire.Message)
-	acquire.decode(new(wire.NewDecoder(acquire.append(nil))))
-	acquire.apply(&entryReader{meta: &moved, version: 1})
+	header := entryHeader{level: release.Highest}
+	var reader entryReader
+	check(t, reader.open(header.appendRecord(header.append(nil), &acquire, 1), &moved))
+	must(reader.next(nil))
 
 	var stored Summary
 	check(t, json.Unmarshal(must(json.Marshal(Summary{Carried: source.carried()})), &stored))

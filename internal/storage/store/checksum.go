@@ -33,11 +33,16 @@ type Checksum struct {
 
 // Checksum returns the last checksum that has ended, or the zero value. A checksum
 // entry stops the work for the one before it. It may be called from any goroutine.
-func (s *Shard) Checksum() Checksum {
-	d := s.db.Load()
+func (s *tenant) Checksum() Checksum {
+	d := s.database()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.checksum
+}
+
+// enqueueChecksum has the state at a position summed, whose flush must be the last that was queued.
+func (d *database) enqueueChecksum(at cluster.Position) {
+	d.enqueue(func() error { d.startChecksum(at); return nil })
 }
 
 // startChecksum is the task that follows the flush of a checksum entry. It reads

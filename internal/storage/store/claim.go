@@ -81,7 +81,7 @@ func (s *Shard) awaitMemory(call *Call, r *request) {
 			s.keepTurn(call.long, r)
 		}
 	}
-	c, growth, d := call.claim, growthOnWait, s.db.Load()
+	c, growth, d := call.claim, growthOnWait, s.database()
 	if !call.lacksMemory() {
 		call.Lease().Release()
 		c, growth = call.votes, 1
@@ -95,6 +95,6 @@ func (s *Shard) awaitMemory(call *Call, r *request) {
 	}
 	go func() {
 		defer d.leave()
-		s.handBack(parked, c.Await(d.ctx, c.awaited) == nil)
+		s.handBack(parked, c.Await(d.context(), c.awaited) == nil)
 	}()
 }

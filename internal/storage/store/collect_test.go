@@ -20,7 +20,7 @@ func (r *replica) awaitPacksBelow(limit int) {
 	r.t.Helper()
 	for deadline := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
 		size := 0
-		for _, table := range must(r.db.Load().disk.Tables([]byte{packs.Space}, []byte{0xff})) {
+		for _, table := range must(r.database().disk.Tables([]byte{packs.Space}, []byte{0xff})) {
 			size += int(table.Size)
 		}
 		if size < limit {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/ring"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/packs"
@@ -20,6 +21,9 @@ type change struct {
 	key   rows.Key
 	value wire.Value
 }
+
+// keptChanges is the most for which a list keeps its room between entries, and by which it grows at once.
+const keptChanges = 8192
 
 // appendChange returns the value for the caller to fill in. Building a change elsewhere and copying it takes several times as long.
 func appendChange(changes []change, partition *rows.Partition, space rows.Space, name []byte) ([]change, *wire.Value) {
@@ -43,7 +47,14 @@ func (h *entryHeader) appendCommit(payload []byte, id *ids.Record, result *txn.R
 	return wire.AppendBytes(appendEffects(payload, result.Prefixes, result.Writes), result.Notes)
 }
 
-// knownCommit is what decoding a commit has found. Its changes are those of a layer from first up to end.
+// decoded has the changes of the entries that a head has executed, which spares it decoding their commits again.
+type decoded struct {
+	changes []change
+	// commits has those that are not yet applied.
+	commits ring.Queue[knownCommit]
+}
+
+// knownCommit is what decoding a commit has found. Its changes are those of a decoded from first up to end.
 type knownCommit struct{ size, idSize, first, end uint32 }
 
 // readCommit appends the ID and then the effects. A head copies those that it has decoded for its overlay.

@@ -74,7 +74,7 @@ func TestACheckpointThatIsRemovedWhileItIsMadeCondemnsNoDatabase(t *testing.T) {
 func TestACheckpointFindsTheDamageOfItsDatabase(t *testing.T) {
 	for _, prefix := range []string{"MANIFEST", "OPTIONS", "0"} {
 		r := filled(t, vfs.Default)
-		check(t, vfs.Default.Remove(fileIn(r.db.Load().dir, func(name string) bool { return strings.HasPrefix(name, prefix) })))
+		check(t, vfs.Default.Remove(fileIn(r.database().dir, func(name string) bool { return strings.HasPrefix(name, prefix) })))
 		if _, err := r.trySnapshot(); err == nil || !r.Damaged() {
 			t.Errorf("without %s* the snapshot ended with %v, and damaged is %v", prefix, err, r.Damaged())
 		}
@@ -85,10 +85,10 @@ func TestAnOpenTableThatIsCutShortCostsOnlyItsShard(t *testing.T) {
 	r := filled(t, vfs.Default)
 	// This has both readers open the table.
 	r.get(string(keyNumber(0)))
-	check(t, r.db.Load().disk.Read(func(reader *disk.Reader) error {
+	check(t, r.database().disk.Read(func(reader *disk.Reader) error {
 		return reader.Scan([]byte{0}, contentEnd, func(_, _ []byte) (bool, error) { return false, nil })
 	}))
-	check(t, syscall.Truncate(fileIn(r.db.Load().dir, disk.HoldsData), 100_000))
+	check(t, syscall.Truncate(fileIn(r.database().dir, disk.HoldsData), 100_000))
 	if o := r.outcome(getOf(keyNumber(90))); o.Status != wire.Retryable || !r.Damaged() {
 		t.Fatalf("got %+v, and damaged is %v", o, r.Damaged())
 	}
@@ -147,7 +147,7 @@ func TestAnAuditThatMeetsAFlushCondemnsNoDatabase(t *testing.T) {
 	})))
 	r.write(put("new", nil))
 	auditing.Store(true)
-	proof := r.db.Load().audit(disk.ErrCorrupt)
+	proof := r.database().audit(disk.ErrCorrupt)
 	if close(audited); proof != nil || auditing.Load() {
 		t.Fatalf("the audit found %v, and met the flush: %v", proof, !auditing.Load())
 	}

@@ -308,7 +308,7 @@ func TestSnapshotSpreadsNoDamage(t *testing.T) {
 			// On a full disk the snapshot is made in another way.
 			r.env.SetFull(try >= 40)
 			// A checkpoint's links reach the tables that are complete, whatever a compaction is doing.
-			check(t, r.db.Load().disk.Checkpoint("links"))
+			check(t, r.database().disk.Checkpoint("links"))
 			names := slices.DeleteFunc(must(fs.List("links")), func(name string) bool {
 				return !disk.HoldsData(name) && !strings.HasPrefix(name, "MANIFEST")
 			})

@@ -32,12 +32,13 @@ const (
 )
 
 var (
-	// CutNames are those that a KeepCut can have.
-	CutNames   = owned.Matching(`[A-Z2-7]{26,64}`)
 	cutFolders = owned.Matching(fmt.Sprintf("cut-%[1]s-%[1]s-%[1]s-%[2]s-%[2]s", owned.Decimal, randomText))
 
 	errDropped = errors.New("the node no longer keeps this cut")
 )
+
+// CutNames are those that a KeepCut can have.
+var CutNames = owned.Matching(`[A-Z2-7]{26,64}`)
 
 // KeepCut is the record that has each replica keep its state at the entry's end. It replaces an earlier cut of that name.
 type KeepCut struct{ Name string }
@@ -75,7 +76,7 @@ type KeptCut struct {
 
 // Cuts is a node's kept cuts. It is safe for concurrent use.
 type Cuts struct {
-	env *Env
+	env *engineEnv
 	dir string
 	// work counts the scans and the deletions.
 	work sync.WaitGroup
@@ -86,10 +87,10 @@ type Cuts struct {
 }
 
 // Cuts is nil until KeepCuts.
-func (e *Env) Cuts() *Cuts { return e.cuts }
+func (e *engineEnv) Cuts() *Cuts { return e.cuts }
 
 // KeepCuts finds the cuts in the folder that has the shards' folders, and has new ones kept there. No shard may be open.
-func (e *Env) KeepCuts(dir string) error {
+func (e *engineEnv) KeepCuts(dir string) error {
 	names, err := cutFolders.List(e.fs, dir)
 	if err != nil {
 		return err
@@ -151,13 +152,18 @@ func (c *Cuts) close() {
 
 // keepCut returns at once: the flush and the checkpoint follow in the background, ahead of any later flush.
 func (s *Shard) keepCut(name string) {
-	if s.env.cuts == nil {
-		return
+	if s.env.Cuts() != nil {
+		at := s.applied.position
+		s.freeze()
+		s.enqueueCut(name, at)
 	}
-	d := s.db.Load()
-	k := &KeptCut{Name: name, Shard: s.id, Position: s.applied.position, Copy: rand.Text(), db: d, made: make(chan struct{})}
+}
+
+// enqueueCut keeps the state at a position, whose flush must be the last that was queued. The Env must have Cuts.
+func (s *tenant) enqueueCut(name string, at cluster.Position) {
+	d := s.database()
+	k := &KeptCut{Name: name, Shard: s.id, Position: at, Copy: rand.Text(), db: d, made: make(chan struct{})}
 	s.env.cuts.add(k)
-	s.freeze()
 	// The task never runs in a database that is shut first.
 	stop := context.AfterFunc(d.ctx, k.Drop)
 	d.enqueue(func() error {
@@ -257,7 +263,7 @@ func (k *KeptCut) Scan(ctx context.Context, founders int, from Cursor, visit fun
 			return corrupt("the position of a checkpoint")
 		}
 		level = m.level
-		return m.scanRows(content.paced(job.Spend), founders, Selection{}, from, visit)
+		return scanRows(&m, content.paced(job.Spend), founders, Selection{}, from, visit)
 	})
 	if err != nil && ctx.Err() == nil {
 		k.fail(err)

@@ -49,7 +49,7 @@ func TestAShardKeepsOneCutOfANameAndFewInAll(t *testing.T) {
 	expect := func(cuts int) {
 		t.Helper()
 		r.flush()
-		r.env.cuts.work.Wait()
+		r.env.Cuts().work.Wait()
 		all := r.env.Cuts().All()
 		if folders := must(cutFolders.List(fs, "/")); len(all) != cuts || len(folders) != cuts || all[cuts-1].Position != r.Applied() {
 			t.Fatalf("there are %d cuts and the folders %v; want %d", len(all), folders, cuts)

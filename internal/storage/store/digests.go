@@ -12,15 +12,13 @@ import (
 )
 
 const (
-	// A range of fewer keys is cheaper to sum again than to watch.
-	leastWatchedKeys = 100
 	// maxDigests holds the guards of two requests.
 	maxDigests = 2 * wire.MaxOps
 	// The digests are dropped once this many changes have passed with no use of any.
 	digestLife = 1 << 20
 )
 
-// digests remembers range guards that hold in the applied state, until a change
+// Cache remembers range guards that hold in the applied state, until a change
 // falls into their range. A consistent scan sends the guards of all its earlier pages
 // with each new one, and so each is summed once. The zero value is empty.
 type digests struct {
@@ -148,6 +146,9 @@ func (d *digests) apply(changes []change) {
 		}
 	}
 }
+
+// A range of fewer keys is cheaper to sum again than to watch.
+const leastWatchedKeys = 100
 
 // seesApplied reports whether the call sees a guard's range just as the applied state has it.
 func (v *view) seesApplied(guard *wire.Op) bool {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync"
 	"unsafe"
 
 	"example.com/catena/internal/base/wire"
@@ -12,14 +13,26 @@ import (
 // That takes a sync of its own, and whole blocks of the disk.
 const worthDrafting = wire.Large
 
+// draftScratch is the working space of ValuesToDraft.
+type draftScratch struct {
+	reader  entryReader
+	changes []change
+	// ignored takes what the entry does to the meta.
+	ignored meta
+}
+
+var draftScratchPool = sync.Pool{New: func() any { return new(draftScratch) }}
+
 // ValuesToDraft returns the large values in an entry's payload, in order, or none if they are not worth a draft.
 func ValuesToDraft(payload []byte) (values []packs.Value) {
 	if len(payload) < worthDrafting || payload[flagsAt]&hasLargeValues == 0 {
 		return nil
 	}
-	w := takeScratch()
-	defer w.release()
-	w.ignored = meta{}
+	w := draftScratchPool.Get().(*draftScratch)
+	defer func() {
+		*w = draftScratch{changes: w.changes}
+		draftScratchPool.Put(w)
+	}()
 	err := w.reader.open(payload, &w.ignored)
 	var row []byte
 	size := 0

@@ -76,8 +76,8 @@ type entryReader struct {
 	rest wire.Decoder
 	// implied has the records that an untagged header stands for. They come before the rest.
 	implied []Record
-	// On a head, noteIn is the layer of an entry that it executes, and copyFrom that of one that it applies.
-	noteIn, copyFrom *layer
+	// On a head, noteIn keeps what it decodes of an entry that it executes, and copyFrom has that when it applies the entry.
+	noteIn, copyFrom *decoded
 
 	// These describe the last record. record is nil for a commit, which has its encoded ids.Record in id.
 	record  Record

@@ -52,21 +52,14 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Env is what a node's shards share. It is safe for concurrent use.
-type Env struct {
-	// slice is sliceWork. Tests lower it.
-	slice int
-
-	fs      vfs.FS
-	fatal   func(error)
-	logger  *slog.Logger
-	shards  atomic.Int64
-	large   largeCounts
-	expired atomic.Uint64
-	intake  intake
-	drafts  func(cluster.ShardID, cluster.Seq) ([]packs.Draft, func())
-
-	awaitRestore atomic.Bool
+// Env is the memory, the files and the background work that a node's shards share. It is safe for concurrent use.
+type engineEnv struct {
+	fs     vfs.FS
+	fatal  func(error)
+	logger *slog.Logger
+	large  largeCounts
+	intake intake
+	drafts func(cluster.ShardID, cluster.Seq) ([]packs.Draft, func())
 
 	ledger     *ledger.Ledger
 	pool       *arena.Pool
@@ -94,12 +87,12 @@ type Env struct {
 // NewEnv divides the budget. Five eighths go to the tables, and a quarter to the
 // indexes and filters of far more data. The rest is for Pebble's block cache,
 // and the buffers of flushes, compactions and reads.
-func NewEnv(o Options) (*Env, error) {
+func newEngineEnv(o Options) (*engineEnv, error) {
 	if o.Memory < MinMemory {
 		return nil, fmt.Errorf("the store has %d bytes of memory, and needs at least %d", o.Memory, MinMemory)
 	}
 	if o.Fatal == nil {
-		return nil, errors.New("store.Options.Fatal is required")
+		return nil, errors.New("engine.Options.Fatal is required")
 	}
 	if o.FS == nil {
 		o.FS = vfs.Default
@@ -116,7 +109,7 @@ func NewEnv(o Options) (*Env, error) {
 	if o.Drafts == nil {
 		o.Drafts = func(cluster.ShardID, cluster.Seq) ([]packs.Draft, func()) { return nil, func() {} }
 	}
-	e := &Env{slice: sliceWork, fs: o.FS, ledger: o.Ledger, drafts: o.Drafts, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 24}
+	e := &engineEnv{fs: o.FS, ledger: o.Ledger, drafts: o.Drafts, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 24}
 	e.intake.flushAfter = o.FlushAfter
 	e.memory.limit, e.memory.ledger = min(o.Memory/8*5, arena.MaxBytes), o.Ledger
 	var err error
@@ -137,11 +130,11 @@ func NewEnv(o Options) (*Env, error) {
 	return e, nil
 }
 
-// SetShards gives the number of shards in the cluster. No call is served before it is known.
-func (e *Env) SetShards(n int) { e.shards.Store(int64(n)) }
+// noteApplied counts the bytes of an entry, by which flushes are paced.
+func (e *engineEnv) noteApplied(bytes int) { e.intake.bytes.Add(int64(bytes)) }
 
 // OffHeap returns the most of the budget that may live outside the Go heap.
-func (e *Env) OffHeap() int64 {
+func (e *engineEnv) OffHeap() int64 {
 	if disk.CacheOffHeap {
 		// C's allocator keeps a heap for each thread, and what one frees does not serve another.
 		return e.memory.limit + e.blockCache*5/2
@@ -150,13 +143,15 @@ func (e *Env) OffHeap() int64 {
 }
 
 // Starved reports whether some shard refuses entries until a flush has ended.
-func (e *Env) Starved() bool { return e.memory.starved.Load() > 0 }
+func (e *engineEnv) Starved() bool { return e.memory.starved.Load() > 0 }
 
 // CompactionDebt estimates the bytes that the databases have yet to compact or collect.
-func (e *Env) CompactionDebt() int64 { return e.disk.CompactionDebt() + e.large.collectors.Debt() }
+func (e *engineEnv) CompactionDebt() int64 {
+	return e.disk.CompactionDebt() + e.large.collectors.Debt()
+}
 
 // Close frees everything. Every shard must be closed, and every ReceiveSnapshot have returned.
-func (e *Env) Close() error {
+func (e *engineEnv) Close() error {
 	if e.cuts != nil {
 		e.cuts.close()
 	}
@@ -164,3 +159,26 @@ func (e *Env) Close() error {
 	e.disk.Close()
 	return e.pool.Close()
 }
+
+// Env is what a node's shards share: their engine, and the cluster's settings. It is safe for concurrent use.
+type Env struct {
+	*engineEnv
+	// slice is sliceWork. Tests lower it.
+	slice int
+
+	shards       atomic.Int64
+	awaitRestore atomic.Bool
+	expired      atomic.Uint64
+}
+
+// NewEnv starts an engine for the shards. Close must follow.
+func NewEnv(o Options) (*Env, error) {
+	e, err := newEngineEnv(o)
+	if err != nil {
+		return nil, err
+	}
+	return &Env{engineEnv: e, slice: sliceWork}, nil
+}
+
+// SetShards gives the number of shards in the cluster. No call is served before it is known.
+func (e *Env) SetShards(n int) { e.shards.Store(int64(n)) }

@@ -164,14 +164,12 @@ func (s *Shard) ExecuteRecord(record Record, now Now) (Proposal, error) {
 	if x.begin(); record == nil {
 		return x.finish(), nil
 	}
-	traits := recordKinds[record.kind()]
+	traits := traitsOf(record)
 	if err := x.header.level.Allows("a record of "+traits.name, traits.level); err != nil {
 		return Proposal{}, err
 	}
-	if foreign, ok := record.(interface{ rowsNeed() release.Level }); ok {
-		if err := x.header.level.Allows("what this backup or archive holds", foreign.rowsNeed()); err != nil {
-			return Proposal{}, err
-		}
+	if err := x.header.level.Allows("what this backup or archive holds", levelOfRows(record)); err != nil {
+		return Proposal{}, err
 	}
 	if traits.grows && now.Shortage.State >= cluster.DiskFull {
 		return Proposal{}, x.shortage()
@@ -187,24 +185,23 @@ func (s *Shard) ExecuteRecord(record Record, now Now) (Proposal, error) {
 			return Proposal{}, errHeld
 		}
 	}
-	if step, ok := record.(conditional); ok {
-		if done, err := step.admit(&x); err != nil {
-			return Proposal{}, err
-		} else if done {
-			return x.finish(), nil
-		}
+	if done, err := x.admit(record); err != nil {
+		return Proposal{}, err
+	} else if done {
+		return x.finish(), nil
 	}
 	if begin, ok := record.(*BeginRestore); ok {
-		record = begin.logEarliest(&x)
+		record = x.logEarliest(*begin)
 	}
 	var version wire.Version
 	if traits.versioned {
-		if access := s.accessIn(&x.overlay.meta); access.LacksRestore() && (access != cluster.Restoring || record.kind() != kindRedecide) {
+		_, redecides := record.(*Redecide)
+		if access := s.accessIn(&x.overlay.meta); access.LacksRestore() && (access != cluster.Restoring || !redecides) {
 			return Proposal{}, restriction(access)
 		}
 		x.resumeVersions()
 		if step, ok := record.(*LockStep); ok {
-			record = step.logPrelude(&x)
+			record = x.logPrelude(step)
 		}
 		version = x.nextVersion()
 	}
@@ -304,7 +301,7 @@ func (x *execution) takeIn(version wire.Version) []change {
 	r, l := &x.reader, x.layer
 	if x.taken == 0 {
 		err = r.open(x.payload, &x.overlay.meta)
-		r.noteIn = l
+		r.noteIn = &l.decoded
 	} else {
 		r.rest = wire.NewDecoder(x.payload[x.taken:])
 	}

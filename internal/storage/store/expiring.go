@@ -70,14 +70,14 @@ func writeExpiring(b batch, sorted ids.Sorted, seq cluster.Seq, space rows.Space
 	})
 }
 
-func (f *fetch) readExpiring(r reader) error {
-	e := f.expiring
+// find looks the ID up, once. e may be nil.
+func (e *expiringID) find(r reader, partition []byte) error {
 	if e == nil || e.read {
 		return nil
 	}
 	e.read, e.emptyFrom, e.emptyUntil = true, ids.TimeOf(e.id[:]), ids.Never
 	for _, space := range [...]rows.Space{spaceStray, spaceTimely} {
-		if err := e.search(r, space, f.partition); err != nil {
+		if err := e.search(r, space, partition); err != nil {
 			return err
 		}
 	}

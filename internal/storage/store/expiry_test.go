@@ -81,7 +81,7 @@ func (r *replica) keys() plain.Partition {
 }
 
 func (r *replica) indexedDeadlines() (items []indexed) {
-	check(r.t, r.db.Load().backing.read(func(from reader) (err error) {
+	check(r.t, r.database().read(func(from reader) (err error) {
 		items, _, err = readDeadlines(from, indexed{}, 0, math.MaxInt)
 		return err
 	}))

@@ -209,9 +209,9 @@ func (r *replica) idleFor(d time.Duration) {
 func (r *replica) settleFeed(done func(marks []feed.Mark) bool) {
 	r.t.Helper()
 	r.flush()
-	for began := time.Now(); !done(r.db.Load().tail.Marks()); time.Sleep(time.Millisecond) {
+	for began := time.Now(); !done(r.database().tail.Marks()); time.Sleep(time.Millisecond) {
 		if time.Since(began) > patience {
-			r.t.Fatalf("the marks stay %+v", r.db.Load().tail.Marks())
+			r.t.Fatalf("the marks stay %+v", r.database().tail.Marks())
 		}
 	}
 }
@@ -250,7 +250,7 @@ func TestTheFloorsRiseForAgeSizeAndRoom(t *testing.T) {
 func TestReplacedValuesStayUntilTheirOwnFloor(t *testing.T) {
 	r := feedReplica(t)
 	omitted := func() (count int) {
-		check(t, r.db.Load().collector.Collect(t.Context()))
+		check(t, r.database().collector.Collect(t.Context()))
 		c := consumerFrom(changes.Oldest)
 		c.catchUp(r)
 		c.mustMatch(r)

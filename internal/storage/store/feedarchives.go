@@ -18,8 +18,8 @@ func (*SetSlot) kind() recordKind               { return kindSlot }
 func (s *SetSlot) append(payload []byte) []byte { return s.Slot.Append(payload) }
 func (s *SetSlot) decode(body *wire.Decoder)    { s.Slot.Decode(body) }
 
-// admit replaces any word of the archive's command that the head has yet to log, which would undo a release.
-func (s *SetSlot) admit(x *execution) (done bool, _ error) {
+// admitSetSlot replaces any word of the archive's command that the head has yet to log, which would undo a release.
+func (x *execution) admitSetSlot(s *SetSlot) (done bool, _ error) {
 	x.NoteArchived(s.Slot)
 	return false, nil
 }
@@ -86,7 +86,7 @@ func (x *execution) tendArchived(heard []changes.Slot) {
 }
 
 // NoteArchived tells a head how far an archive has come. Any goroutine may call it.
-func (s *Shard) NoteArchived(news changes.Slot) { s.db.Load().tail.Hear(news) }
+func (s *tenant) NoteArchived(news changes.Slot) { s.database().tail.Hear(news) }
 
 // Backlog returns the archive that is furthest behind as of the last entry applied, unless all keep up.
 func (s *Shard) Backlog() (_ changes.ArchiveID, behind bool) {

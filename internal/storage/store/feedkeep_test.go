@@ -20,8 +20,8 @@ import (
 // hasValue flushes and collects, and reports whether the large value that a version gave the key "save" is still stored.
 func (r *replica) hasValue(version wire.Version) bool {
 	r.flush()
-	check(r.t, r.db.Load().collector.Collect(r.t.Context()))
-	_, found, err := feedDatabase{r.db.Load()}.Value(nil, rows.AppendStored(nil, rows.Data, []byte("p"), []byte("save")), version)
+	check(r.t, r.database().collector.Collect(r.t.Context()))
+	_, found, err := feedDatabase{r.database()}.Value(nil, rows.AppendStored(nil, rows.Data, []byte("p"), []byte("save")), version)
 	check(r.t, err)
 	return found
 }

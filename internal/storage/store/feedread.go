@@ -17,8 +17,13 @@ import (
 //
 // A place at the Version of a Capture has all that the capture lacks.
 func (s *Shard) ReadFeed(r *feed.Reader, q *changes.Question, p changes.Place, budget feed.Budget) (changes.Page, error) {
+	source := feed.Source{Shard: s.id, Founders: int(s.env.shards.Load()), AwaitsRestore: s.accessIn(new(meta)).LacksRestore()}
+	return s.database().readFeed(r, source, q, p, budget)
+}
+
+// readFeed completes the source with the database and its tail, and reads a page from it. It waits for the disk.
+func (d *database) readFeed(r *feed.Reader, source feed.Source, q *changes.Question, p changes.Place, budget feed.Budget) (changes.Page, error) {
 	unserved := changes.Page{Status: changes.Unserved}
-	d := s.db.Load()
 	if d.ctx.Err() != nil || !d.enter() {
 		return unserved, nil
 	}
@@ -29,7 +34,7 @@ func (s *Shard) ReadFeed(r *feed.Reader, q *changes.Question, p changes.Place, b
 		refused = grow(total)
 		return refused
 	}
-	source := feed.Source{Tail: d.tail, Database: feedDatabase{d}, Shard: s.id, Founders: int(s.env.shards.Load()), AwaitsRestore: s.accessIn(new(meta)).LacksRestore()}
+	source.Tail, source.Database = d.tail, feedDatabase{d}
 	page, err := r.Read(source, q, p, budget)
 	if err == nil || errors.Is(err, changes.ErrLeftOut) {
 		return page, err
@@ -66,14 +71,14 @@ func (s *Shard) HeldParts() (parts []HeldPart) {
 }
 
 // FeedEnd returns the last version that ReadFeed has. Any goroutine may call it, and FeedReach.
-func (s *Shard) FeedEnd() wire.Version { return s.db.Load().tail.End() }
+func (s *tenant) FeedEnd() wire.Version { return s.database().tail.End() }
 
 // FeedTime returns the time by which the feed judges the age of its records. Any goroutine may call it.
-func (s *Shard) FeedTime() int64 { return s.db.Load().tail.View().Time }
+func (s *Shard) FeedTime() int64 { return s.database().tail.View().Time }
 
 // FeedReach returns what the feed has.
-func (s *Shard) FeedReach() changes.Reach {
-	tail := s.db.Load().tail
+func (s *tenant) FeedReach() changes.Reach {
+	tail := s.database().tail
 	v := tail.View()
 	reach := changes.Reach{Settings: v.Settings}
 	if v.On() {

@@ -78,7 +78,7 @@ func (n *newFloors) apply(r *entryReader) {
 }
 
 // FeedState returns it as applied. Any goroutine may call it.
-func (s *Shard) FeedState() feed.State { return s.db.Load().tail.View().State }
+func (s *tenant) FeedState() feed.State { return s.database().tail.View().State }
 
 // offeredFeed is the body of a move's offer: what the target needs to keep the range's records as the source would.
 type offeredFeed struct {
@@ -118,7 +118,7 @@ func (x *execution) tendFeed() (archived bool) {
 		return false
 	}
 	o.feedDueAt = x.now.Mono + tendFeedEvery
-	tail := x.db.Load().tail
+	tail := x.database().tail
 	x.tendArchived(tail.TakeHeard())
 	if due, pressed := o.meta.feed.Due(tail.Marks(), int64(x.header.time), x.now.Shortage.Room); due != o.meta.feed.Floors {
 		x.logAs(&newFloors{due, pressed}, 0)
@@ -137,9 +137,22 @@ func (x *execution) logTime() {
 
 func (m *meta) feedEnd() wire.Version { return m.feed.End(m.version) }
 
+// feedRoom is memory that addToFeed reuses.
+type feedRoom struct {
+	body       []byte
+	partitions [][]byte
+}
+
+// shrink lets go of what an unusually large record has taken.
+func (w *feedRoom) shrink() {
+	if cap(w.body) > fullEntry {
+		w.body = nil
+	}
+}
+
 // addToFeed takes the record that the reader has just read, which has moved the feed on from the version before.
-func (s *Shard) addToFeed(w *scratch, before wire.Version, own []change) {
-	r, tail := &w.reader, s.db.Load().tail
+func (r *entryReader) addToFeed(tail *feed.Tail, w *feedRoom, before wire.Version, own []change) {
+	m := r.meta
 	record := changes.Record{Cause: changes.Internal}
 	switch step := r.record.(type) {
 	case nil:
@@ -172,18 +185,18 @@ func (s *Shard) addToFeed(w *scratch, before wire.Version, own []change) {
 	if r.record == nil {
 		own = own[1:]
 	}
-	body, notes := record.AppendBody(w.feedBody[:0]), wire.NewDecoder(r.notes)
+	body, notes := record.AppendBody(w.body[:0]), wire.NewDecoder(r.notes)
 	var c changes.Change
 	plain := record.Cause == changes.Committed
 	// Nobody has asked for a history, so a part has only what its undoing needs, which is in the notes.
-	bare := !s.HasFeed() && r.level >= release.Level2
+	bare := !m.feed.On() && r.level >= release.Level2
 	for i := range own {
 		k, v := &own[i].key, &own[i].value
 		c.Space, c.Key, c.Prefix, c.Value = byte(k.Space), k.Name, v.Kind == deletedPrefix, *v
 		c.Omitted, c.HasOld, c.From = 0, false, nil
 		if c.Value.Version = 0; isLargeValue(k.Space, len(v.Bytes)) || bare && k.Space == rows.Data {
-			if s.HasFeed() {
-				tail.AddValue(s.applied.version, packs.Name(rows.AppendStored(nil, k.Space, k.Partition, k.Name), s.applied.version), v.Bytes)
+			if m.feed.On() {
+				tail.AddValue(m.version, packs.Name(rows.AppendStored(nil, k.Space, k.Partition, k.Name), m.version), v.Bytes)
 			}
 			c.Value.Bytes, c.Omitted = nil, len(v.Bytes)
 		}
@@ -195,14 +208,14 @@ func (s *Shard) addToFeed(w *scratch, before wire.Version, own []change) {
 	if plain {
 		changes.MarkPlain(body)
 	}
-	tail.Add(before, s.applied.version, int64(s.applied.time), body)
-	w.feedBody = body
+	tail.Add(before, m.version, int64(m.time), body)
+	w.body = body
 }
 
 // publishFeed shows readers the applied state.
 func (s *Shard) publishFeed() {
 	if m := &s.applied; m.feed.Used() {
-		s.db.Load().tail.Publish(&feed.View{
+		s.database().tail.Publish(&feed.View{
 			State: m.feed, Version: m.feedEnd(), Time: int64(m.time), Ranges: m.ranges, Incoming: m.moves.In,
 			Empty: m.origin.Stage == Empty, Restoring: m.origin.Stage == Restoring,
 		})

@@ -178,11 +178,11 @@ func (f *fetch) pageFor(wanted *page) *page {
 }
 
 // fetchAll reads what the calls want.
-func (d *database) fetchAll(calls []Call) error {
-	if err := d.ctx.Err(); err != nil {
+func fetchAll(d *database, calls []Call) error {
+	if err := d.context().Err(); err != nil {
 		return err
 	}
-	return d.backing.read(func(r reader) error {
+	return d.read(func(r reader) error {
 		for i := range calls {
 			f := calls[i].fetch
 			f.call = &calls[i]
@@ -202,7 +202,7 @@ func (f *fetch) read(r reader) error {
 	if err := f.readPages(r); err != nil {
 		return err
 	}
-	return f.readExpiring(r)
+	return f.expiring.find(r, f.partition)
 }
 
 // readRow first reserves memory for the row, beside unfinished bytes of a page.
@@ -211,10 +211,10 @@ func (f *fetch) readRow(key, stored []byte, content bool, unfinished int, use fu
 	if p := (packs.Pointer{}); content && packs.IsPointer(stored) && p.Decode(stored) == nil {
 		size = p.Size
 	}
-	if err := f.call.reserve(&f.db.shard.env.ledger.Reads, f.replied+f.size+unfinished+size); err != nil {
+	if err := f.call.reserve(&f.db.ledger().Reads, f.replied+f.size+unfinished+size); err != nil {
 		return err
 	}
-	return readRow(f.db.disk, key, stored, content, use)
+	return f.db.readRow(key, stored, content, use)
 }
 
 func (f *fetch) readRows(r reader) error {

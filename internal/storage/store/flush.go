@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
@@ -19,12 +20,34 @@ const minTimelyFile = 2000
 // that ask together so drift apart, and the disk sees an even stream.
 func (s *Shard) Flush() {
 	if s.usable() && s.frozenAt != s.applied.position {
-		s.db.Load().backing.flushSoon()
+		s.database().flushSoon()
 	}
 }
 
 // AwaitFlush returns when all that is applied is on disk. Any goroutine but the owner may call it.
-func (s *Shard) AwaitFlush(ctx context.Context) error { return s.db.Load().awaitFlush(ctx) }
+func (s *tenant) AwaitFlush(ctx context.Context) error { return s.database().awaitFlush(ctx) }
+
+// flushSoon has the owner flush, when that suits the other shards.
+func (d *database) flushSoon() { d.backing.flushSoon() }
+
+// flushIsQueued reports whether a flushSoon has yet to be served.
+func (d *database) flushIsQueued() bool { return d.queued.Load() }
+
+// enqueueFlush stores frozen changes, after the tasks before it.
+func (d *database) enqueueFlush(g *generation) {
+	d.enqueue(func() error { return d.backing.store(g) })
+}
+
+// progress returns how many flushes have ended, and the position of the last. If the owner may freeze, it
+// also hands over those who wait for a flush. The owner must close each channel in a task that follows one.
+func (d *database) progress(mayFreeze func() bool) (_ flushCount, durable cluster.Position, waiters []chan struct{}) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.flushWaiters) > 0 && mayFreeze() {
+		waiters, d.flushWaiters = d.flushWaiters, nil
+	}
+	return d.flushed, d.durable, waiters
+}
 
 func (d *database) flushInOrder() {
 	flush := func() <-chan struct{} {
@@ -78,13 +101,13 @@ func (s *Shard) freeze() {
 		return
 	}
 	s.breakLatches((*longCall).defers)
-	d := s.db.Load()
+	d := s.database()
 	g := &generation{s.rows.Freeze(s.applied.version), s.ids.Freeze(), s.applied, s.expiries.swept, d.tail, d.tail.Freeze()}
 	s.expiries.swept, g.meta.pending = 0, s.pending.Append(nil)
 	s.frozen++
 	s.frozenAt = s.applied.position
 	s.measure()
-	d.enqueue(func() error { return d.backing.store(g) })
+	d.enqueueFlush(g)
 }
 
 // generation is all that changed between two flushes.

@@ -47,16 +47,16 @@ var (
 	databaseFiles  = owned.Matching(disk.FilePattern + `|(` + formatPrefix + owned.Decimal + `|` + damagedFile + `)(` + regexp.QuoteMeta(durable.TempSuffix) + `)?`)
 )
 
-func (e *Env) databaseDir(shardDir string, number int) string {
+func (e *engineEnv) databaseDir(shardDir string, number int) string {
 	return e.fs.PathJoin(shardDir, databasePrefix+strconv.Itoa(number))
 }
 
-func (e *Env) scratchDir(shardDir string, purpose Purpose) string {
+func (e *engineEnv) scratchDir(shardDir string, purpose Purpose) string {
 	return e.fs.PathJoin(shardDir, scratchPrefix+string(purpose)+"-"+rand.Text())
 }
 
 // examine is judge, and makes a folder that is not complete ready for a new database.
-func (e *Env) examine(dir string) (disk.Mode, error) {
+func (e *engineEnv) examine(dir string) (disk.Mode, error) {
 	mode, err := e.judge(dir)
 	if err == nil && mode == disk.Create {
 		// Any files are from a creation that was cut short.
@@ -66,7 +66,7 @@ func (e *Env) examine(dir string) (disk.Mode, error) {
 }
 
 // judge says how to open a database's folder, or why that must not be done.
-func (e *Env) judge(dir string) (disk.Mode, error) {
+func (e *engineEnv) judge(dir string) (disk.Mode, error) {
 	names, err := e.fs.List(dir)
 	if err != nil {
 		return 0, err
@@ -91,7 +91,7 @@ func (e *Env) judge(dir string) (disk.Mode, error) {
 // Expect says, before Open, that shardDir has had a database with at least the
 // entries up to least. If that is gone or has gone back, the shard is durably
 // damaged, rather than opened as a sound but older one.
-func (e *Env) Expect(shardDir string, least cluster.Seq) error {
+func (e *engineEnv) Expect(shardDir string, least cluster.Seq) error {
 	number, err := e.tidy(shardDir)
 	if err != nil {
 		return err
@@ -115,7 +115,7 @@ func (e *Env) Expect(shardDir string, least cluster.Seq) error {
 }
 
 // expectEntry fails unless a start would find that entry in the database in dir.
-func (e *Env) expectEntry(dir string, least cluster.Seq) error {
+func (e *engineEnv) expectEntry(dir string, least cluster.Seq) error {
 	return e.inspect(dir, func(_ *disk.DB, m meta) error {
 		if m.position.Seq < least {
 			return fmt.Errorf("the database ends at entry %d, but it had reached entry %d: %w", m.position.Seq, least, disk.ErrCorrupt)
@@ -126,19 +126,19 @@ func (e *Env) expectEntry(dir string, least cluster.Seq) error {
 
 // markDamaged leaves no mark for a block that cannot be read. Such a block gives no
 // wrong answer and may be readable at the next start, which may matter to the last copy.
-func (e *Env) markDamaged(dir string, cause error) error {
+func (e *engineEnv) markDamaged(dir string, cause error) error {
 	if durable.Unreadable(cause) {
 		return nil
 	}
 	return durable.ReplaceFile(e.fs, e.fs.PathJoin(dir, damagedFile), []byte(cause.Error()+"\n"))
 }
 
-func (e *Env) markComplete(dir string) error {
+func (e *engineEnv) markComplete(dir string) error {
 	return durable.ReplaceFile(e.fs, e.fs.PathJoin(dir, formatFile), nil)
 }
 
 // markTagged raises the format of a complete database. It may be repeated.
-func (e *Env) markTagged(dir string) error {
+func (e *engineEnv) markTagged(dir string) error {
 	err := e.fs.Rename(e.fs.PathJoin(dir, formatFile), e.fs.PathJoin(dir, taggedFormatFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -150,11 +150,16 @@ func (e *Env) markTagged(dir string) error {
 // clears any damage. Parked calls come back from Warmed. If it fails, the shard
 // can only be closed or erased.
 func (s *Shard) Install(snapshot *Snapshot) error {
-	e, old := s.env, s.db.Load()
+	return s.attachSnapshot(snapshot, s.detach, s.startTables)
+}
+
+// attachSnapshot puts a snapshot in the place of the database, atomically. detach must close that one.
+func (s *tenant) attachSnapshot(snapshot *Snapshot, detach func() error, start starter) error {
+	e, old := s.env, s.database()
 	if snapshot.Position.Seq > 0 && snapshot.shard != s.id {
 		return fmt.Errorf("the snapshot is of shard %d, not of shard %d", snapshot.shard, s.id)
 	}
-	if err := s.detach(); err != nil {
+	if err := detach(); err != nil {
 		return err
 	}
 	if err := e.fs.Rename(snapshot.dir, e.databaseDir(s.dir, old.number+1)); err != nil {
@@ -163,7 +168,7 @@ func (s *Shard) Install(snapshot *Snapshot) error {
 	if err := durable.SyncDir(e.fs, s.dir); err != nil {
 		return err
 	}
-	if err := s.attach(old.number + 1); err != nil {
+	if err := s.attach(old.number+1, start); err != nil {
 		return err
 	}
 	return e.removeDatabase(old.dir)
@@ -171,7 +176,12 @@ func (s *Shard) Install(snapshot *Snapshot) error {
 
 // Erase closes the shard and deletes what it has made. A crash leaves all of the state or none.
 func (s *Shard) Erase() error {
-	e, closed := s.env, s.Close()
+	return errors.Join(s.Close(), s.eraseFolder())
+}
+
+// eraseFolder deletes what the engine has made there. The database must be closed.
+func (s *tenant) eraseFolder() error {
+	e := s.env
 	// Any other database in the folder would take the place of the erased one.
 	number, err := e.tidy(s.dir)
 	if err != nil {
@@ -190,5 +200,5 @@ func (s *Shard) Erase() error {
 	if err := scratchFolders.Vacate(e.fs, s.dir); err != nil {
 		return err
 	}
-	return errors.Join(closed, durable.SyncDir(e.fs, e.fs.PathDir(e.fs.PathJoin(s.dir))))
+	return durable.SyncDir(e.fs, e.fs.PathDir(e.fs.PathJoin(s.dir)))
 }

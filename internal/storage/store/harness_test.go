@@ -159,7 +159,7 @@ func (r *replica) chill() {
 // now is for the replica's next entry.
 func (r *replica) now() Now {
 	now := r.clock
-	now.At = cluster.Position{Epoch: max(r.Applied().Epoch, 1), Seq: r.Applied().Seq + cluster.Seq(r.overlay.entries.Len()) + 1}
+	now.At = cluster.Position{Epoch: max(r.Applied().Epoch, 1), Seq: r.Applied().Seq + cluster.Seq(r.overlay.unapplied()) + 1}
 	return now
 }
 
@@ -200,7 +200,7 @@ func (r *replica) executeAll(calls []Call, reply func(*Call, []byte)) {
 			used, _ = r.Read(calls, reply)
 		} else {
 			var payload []byte
-			if payload, used = r.execute(calls, reply); payload != nil && r.overlay.entries.Len() == 1 {
+			if payload, used = r.execute(calls, reply); payload != nil && r.overlay.unapplied() == 1 {
 				r.commitPayload(payload)
 			}
 		}

@@ -102,7 +102,7 @@ func (x *execution) outcomeOf(r *request, row *wire.Value) (o ids.Outcome, err e
 	}
 	guests := guestsIn(verdict)
 	o.Stamp, o.OtherBody, o.Hidden = stampIn(verdict), !answers(verdict, &r.Request), guests != nil && !x.view.call.maySee(r, guests)
-	if x.overlay.meta.mayBeUndone(r, verdict) {
+	if r.mayBeUndone(&x.overlay.meta, verdict) {
 		o.Undone, err = x.hasTombstone(r)
 	}
 	return o, err

@@ -26,14 +26,14 @@ type largeCounts struct {
 
 // LargeValues returns how many large values the node's shards have applied, and how many
 // they have written to their databases. The others were replaced before their flush.
-func (e *Env) LargeValues() (applied, flushed uint64) {
+func (e *engineEnv) LargeValues() (applied, flushed uint64) {
 	return e.large.applied.Load(), e.large.flushed.Load()
 }
 
 // put applies a change to a row.
 func (s *Shard) put(k *rows.Key, v *wire.Value) {
 	if isLargeValue(k.Space, len(v.Bytes)) {
-		s.env.large.applied.Add(1)
+		s.env.countLargeValue()
 	}
 	s.rows.Put(k, v)
 }
@@ -113,6 +113,11 @@ func readRow(db *disk.DB, key, stored []byte, content bool, use func(v wire.Valu
 	return packs.Read(db, key, &p, with)
 }
 
+// readRow is the function of that name, for a row of this database.
+func (d *database) readRow(key, stored []byte, content bool, use func(v wire.Value, partial bool)) error {
+	return readRow(d.disk, key, stored, content, use)
+}
+
 // scanContent is Scan on a database that does not change, with each large value
 // in its row. What it visits does not depend on where a replica keeps its values.
 func scanContent(db *disk.DB, r *disk.Reader, start, end []byte, visit func(key, stored []byte) (more bool, err error)) error {
@@ -130,3 +135,6 @@ func scanContent(db *disk.DB, r *disk.Reader, start, end []byte, visit func(key,
 		return visit(key, whole)
 	})
 }
+
+// countLargeValue notes that a shard has applied one.
+func (e *engineEnv) countLargeValue() { e.large.applied.Add(1) }

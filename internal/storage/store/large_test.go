@@ -57,7 +57,7 @@ func (s saves) size() (size int) {
 func (r *replica) packSizes() (sizes []int) {
 	r.t.Helper()
 	r.flush()
-	d := r.db.Load()
+	d := r.database()
 	check(r.t, d.collector.Collect(r.t.Context()))
 	var end []byte
 	for _, table := range must(d.disk.Tables([]byte{packs.Space}, []byte{0xff})) {
@@ -231,7 +231,7 @@ func TestACollectedValueIsToldFromALostOne(t *testing.T) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "s")
 	saves{}.put(r, 0, 0)
 	r.flush()
-	db, key := r.db.Load().disk, rows.AppendStored(nil, rows.Data, []byte("p"), []byte(saveKey(0)))
+	db, key := r.database().disk, rows.AppendStored(nil, rows.Data, []byte("p"), []byte(saveKey(0)))
 	var stored []byte
 	check(t, db.Read(func(reader *disk.Reader) error { stored = bytes.Clone(must(reader.Get(key))); return nil }))
 	saves{}.put(r, 0, 1)
@@ -243,7 +243,7 @@ func TestACollectedValueIsToldFromALostOne(t *testing.T) {
 	}
 
 	r.chill()
-	check(t, r.db.Load().disk.Replace(t.Context(), []byte{packs.Space}, []byte{0xff}, r.env.classes.checksums, func(*disk.Batch) error { return nil }))
+	check(t, r.database().disk.Replace(t.Context(), []byte{packs.Space}, []byte{0xff}, r.env.classes.checksums, func(*disk.Batch) error { return nil }))
 	if o := r.outcome(readOf(wire.Op{Code: wire.OpGet, Key: []byte(saveKey(0))})); o.Status != wire.Retryable || !r.Damaged() {
 		t.Errorf("got %+v, and damaged is %v", o, r.Damaged())
 	}

@@ -83,7 +83,7 @@ func TestAnUpgradeUndoesNoWrite(t *testing.T) {
 	r, copied, want := replicas[0], replicas[1], saves{}
 	r.write(add("gold", 1))
 	r.flush()
-	check(t, r.db.Load().disk.Write(func(b *disk.Batch) error {
+	check(t, r.database().disk.Write(func(b *disk.Batch) error {
 		for n := range players {
 			want[saveKey(n)] = saveOf(n)
 			v := wire.Value{Kind: wire.Bytes, Version: 1, Bytes: saveOf(n)}
@@ -109,7 +109,7 @@ func TestAnUpgradeUndoesNoWrite(t *testing.T) {
 
 func (r *replica) awaitUpgrade() {
 	for unfinished, start := true, time.Now(); unfinished; time.Sleep(time.Millisecond) {
-		check(r.t, r.db.Load().disk.Read(func(reader *disk.Reader) error {
+		check(r.t, r.database().disk.Read(func(reader *disk.Reader) error {
 			from, err := reader.Get(upgradeKey)
 			unfinished = from != nil
 			return err
@@ -122,7 +122,7 @@ func (r *replica) awaitUpgrade() {
 
 func (r *replica) countPointers() (count int) {
 	r.flush()
-	check(r.t, r.db.Load().disk.Read(func(reader *disk.Reader) error {
+	check(r.t, r.database().disk.Read(func(reader *disk.Reader) error {
 		return reader.Scan([]byte{byte(rows.Data)}, []byte{byte(rows.Data) + 1}, func(_, stored []byte) (bool, error) {
 			if packs.IsPointer(stored) {
 				count++

@@ -64,7 +64,7 @@ func TestADatabaseKeepsItsFormatUntilItHasATaggedEntry(t *testing.T) {
 		copied.install(bytes.NewReader(head.snapshot()))
 		for _, r := range replicas {
 			r.chill()
-			formats := slices.DeleteFunc(must(fs.List(r.db.Load().dir)), func(name string) bool { return !strings.HasPrefix(name, formatPrefix) })
+			formats := slices.DeleteFunc(must(fs.List(r.database().dir)), func(name string) bool { return !strings.HasPrefix(name, formatPrefix) })
 			if !slices.Equal(formats, []string{want}) || r.get("gold").Counter != int64(i+1) {
 				t.Errorf("after %d commits, %s has %v and %+v", i+1, r.dir, formats, r.get("gold"))
 			}

@@ -161,7 +161,7 @@ func TestIDsExpireAndLeaveTheDisk(t *testing.T) {
 		t.Fatalf("%+v", o)
 	}
 	f := &fetch{partition: first.Partition, expiring: &expiringID{id: first.Expiring}}
-	check(t, r.db.Load().fetchAll([]Call{{fetch: f}}))
+	check(t, fetchAll(r.database(), []Call{{fetch: f}}))
 	if f.expiring.verdict != nil {
 		t.Fatal("the expired ID is still on disk")
 	}

@@ -137,7 +137,7 @@ func (s *LockStep) cause() changes.Cause {
 	return changes.Internal
 }
 
-func (s *LockStep) admit(x *execution) (done bool, _ error) {
+func (x *execution) admitLockStep(s *LockStep) (done bool, _ error) {
 	state, pending := &x.overlay.meta, x.newestPending()
 	if s.Act == OpenRestored && slices.Contains(state.locks.opened, s.Owner) {
 		return true, nil
@@ -163,7 +163,7 @@ func (s *LockStep) admit(x *execution) (done bool, _ error) {
 	case s.Act == TakeLock && (late || s.Content != lock.Content):
 		return false, ErrLocksChanged
 	case s.Act == TakeLock:
-		return false, s.checkWritable(x, lock)
+		return false, x.checkStepWritable(s, lock)
 	case !own:
 		return false, ErrOvertaken
 	case s.Act == GiveUpLock && s.Content != lock.Content:
@@ -178,11 +178,11 @@ func (s *LockStep) admit(x *execution) (done bool, _ error) {
 	case pending.HeldByCalls(s.Partition):
 		return false, errHeld
 	}
-	return false, s.checkWritable(x, lock)
+	return false, x.checkStepWritable(s, lock)
 }
 
-// checkWritable lets a full disk stop a restore from beginning and from growing, but not from ending or freeing space.
-func (s *LockStep) checkWritable(x *execution, before Lock) error {
+// checkStepWritable lets a full disk stop a restore from beginning and from growing, but not from ending or freeing space.
+func (x *execution) checkStepWritable(s *LockStep, before Lock) error {
 	switch {
 	case x.overlay.meta.origin.Frozen:
 		return restriction(cluster.Frozen)
@@ -193,7 +193,7 @@ func (s *LockStep) checkWritable(x *execution, before Lock) error {
 }
 
 // logPrelude logs what goes with the step, before it in the same entry. It returns what is left of the step.
-func (s *LockStep) logPrelude(x *execution) *LockStep {
+func (x *execution) logPrelude(s *LockStep) *LockStep {
 	if s.Foreign > 0 && uint64(x.nextVersion()) < cluster.LeastHop(uint64(s.Foreign)) {
 		x.raiseVersions(cluster.Hop(uint64(s.Foreign), x.random()))
 	}
@@ -205,19 +205,19 @@ func (s *LockStep) logPrelude(x *execution) *LockStep {
 	}
 	switch {
 	case s.Act == OpenRestored && len(s.Receipt) > 0:
-		s.logReceipt(x, s.Receipt)
+		x.logReceipt(s, s.Receipt)
 		return &LockStep{Act: s.Act, Lock: s.Lock, Effects: s.Effects}
 	case s.Act == GiveUpLock && s.Content != Intact:
 		x.log(&LockStep{Act: WriteLocked, Lock: s.Lock, Effects: DeleteAll(s.Partition)})
 		if s.Content == Torn {
-			s.logReceipt(x, changes.Receipt{Unlisted: true}.Encode())
+			x.logReceipt(s, changes.Receipt{Unlisted: true}.Encode())
 		}
 	}
 	return s
 }
 
 // logReceipt dates one that has no version. Only a command that reads its own steps in the archive knows theirs.
-func (s *LockStep) logReceipt(x *execution, encoded []byte) {
+func (x *execution) logReceipt(s *LockStep, encoded []byte) {
 	var r changes.Receipt
 	if json.Unmarshal(encoded, &r) == nil && r.Version == 0 {
 		r.Time, r.Version = int64(x.shardTime()), x.overlay.meta.version

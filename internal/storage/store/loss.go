@@ -139,7 +139,7 @@ func (s *Shard) RequireChecked() error {
 }
 
 func (s *Shard) newestMeta() *meta {
-	if s.overlay.entries.Len() > 0 {
+	if s.overlay.unapplied() > 0 {
 		return &s.overlay.meta
 	}
 	return &s.applied
@@ -193,7 +193,7 @@ type endOfCheck struct {
 	lost loss
 }
 
-func (e *endOfCheck) admit(x *execution) (done bool, _ error) {
+func (x *execution) admitEndOfCheck(e *endOfCheck) (done bool, _ error) {
 	state := &x.overlay.meta
 	if state.lost != e.lost || x.hasNewLoss() || !x.takesCheck(state) {
 		return false, errors.New("the shard has changed during the check")

@@ -56,7 +56,7 @@ func outliveAMark(t *testing.T, resolves bool) {
 		gets(wire.Applied, "a new call", attempt("order", r.clock.Wall.UnixMilli(), false))
 		return
 	}
-	gets(wire.Conflict, "a peek at the mark", &wire.Request{Kind: wire.KindPeek, Partition: first.Partition, Name: markName(first.Name)})
+	gets(wire.Conflict, "a peek at the mark", &wire.Request{Kind: wire.KindPeek, Partition: first.Partition, Name: MarkName(first.Name)})
 	gets(wire.Applied, "a new call with no time", attempt("order", 0, false))
 }
 

@@ -52,6 +52,3 @@ func beganInTrace(v *wire.Value) uint64 {
 	}
 	return 0
 }
-
-// MarkName returns that of the row which has the mark of a named ID.
-func MarkName(id []byte) []byte { return markName(id) }

@@ -32,7 +32,12 @@ type Medium interface {
 // NewMediumEnv returns an Env for OpenOn alone, which needs no Close. Its tables have no budget. Unless
 // sliceRows is zero, a call counts as long after so many rows.
 func NewMediumEnv(pool *arena.Pool, l *ledger.Ledger, sliceRows int, fatal func(error)) *Env {
-	e := &Env{slice: cmp.Or(sliceRows*rowWork, sliceWork), fs: vfs.NewMem(), ledger: l, pool: pool, fatal: fatal, logger: slog.New(slog.DiscardHandler)}
+	return &Env{engineEnv: newEngineMediumEnv(pool, l, fatal), slice: cmp.Or(sliceRows*rowWork, sliceWork)}
+}
+
+// NewMediumEnv returns an Env whose tenants have a Medium each. It has no budget, and needs no Close.
+func newEngineMediumEnv(pool *arena.Pool, l *ledger.Ledger, fatal func(error)) *engineEnv {
+	e := &engineEnv{fs: vfs.NewMem(), ledger: l, pool: pool, fatal: fatal, logger: slog.New(slog.DiscardHandler)}
 	e.memory.limit, e.memory.ledger, e.memory.lookups = arena.MaxBytes, l, new(lookup.Memory)
 	return e
 }
@@ -40,7 +45,7 @@ func NewMediumEnv(pool *arena.Pool, l *ledger.Ledger, sliceRows int, fatal func(
 // OpenOn is Open for a medium. The shard takes InstallOn for Install and Close for Erase, and sends no Checkpoint.
 func (e *Env) OpenOn(m Medium, id cluster.ShardID, wake func()) (*Shard, error) {
 	s := e.newShard("", id, wake)
-	return s, s.attachTo(m)
+	return s, s.attachMedium(m, s.startTables)
 }
 
 // InstallOn replaces the shard's whole state with that of another medium.
@@ -48,17 +53,18 @@ func (s *Shard) InstallOn(m Medium) error {
 	if err := s.detach(); err != nil {
 		return err
 	}
-	return s.attachTo(m)
+	return s.attachMedium(m, s.startTables)
 }
 
-func (s *Shard) attachTo(medium Medium) error {
+// attachMedium is attachFolder for a medium, which also takes the place of a database that is closed.
+func (s *tenant) attachMedium(medium Medium, start starter) error {
 	m, err := metaIn(mapReader{medium.Load()})
 	if err != nil {
 		return err
 	}
 	d := s.newDatabase()
 	d.backing, d.writer.inline = onMedium{d, medium, map[string]pairs.Map{}}, true
-	s.startTables(d, m)
+	s.adopt(d, m, start)
 	return d.noteFeedMarks(medium.Load())
 }
 

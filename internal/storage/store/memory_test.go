@@ -222,7 +222,7 @@ func TestAShardThatIsClosingLeavesItsCacheToOthers(t *testing.T) {
 			} else {
 				closing.Go(func() { _ = leaving.Close() })
 			}
-			<-leaving.db.Load().ctx.Done()
+			<-leaving.database().context().Done()
 			staying.fillWithin(e.memory.limit)
 		})
 	}

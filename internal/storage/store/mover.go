@@ -124,8 +124,7 @@ func (s *Shard) ExecuteMove(now Now) (p Proposal) {
 func (x *execution) decodeMoves() (heard []Move) {
 	for _, encoded := range x.now.Heard {
 		var m Move
-		d := wire.NewDecoder(encoded)
-		if m.decode(&d); d.Err() == nil && m.To == x.id && m.From != x.id {
+		if m.parse(encoded) == nil && m.To == x.id && m.From != x.id {
 			heard, x.header.time = append(heard, m), max(x.header.time, ids.Millis(m.Time))
 			x.expected += len(encoded)
 		}

@@ -37,6 +37,13 @@ func (p *Move) decode(body *wire.Decoder) {
 	}
 }
 
+// parse reads a message of another shard's head. It fails on any that could not be applied.
+func (p *Move) parse(encoded []byte) error {
+	d := wire.NewDecoder(encoded)
+	p.decode(&d)
+	return d.Err()
+}
+
 // apply takes a version for each change, above those that the changes keep. It orders them in this shard's tables.
 func (p *Move) apply(r *entryReader) {
 	m, state, before := r.meta, &r.meta.moves, r.meta.version

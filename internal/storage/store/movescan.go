@@ -12,13 +12,14 @@ import (
 )
 
 const (
-	// usualMovePage is the bytes of changes after which a page ends. A target applies so many small rows in about a millisecond.
-	usualMovePage = 128 << 10
 	// passedInMovePage is how many times as much it may look at, where each pair counts for pairWork more than its size.
 	passedInMovePage, pairWork = 8, 32
 	// Rows lie by name, so a scan meets all partitions. After so many rows of one that it does not want, it seeks past the rest.
 	rowsWorthASeek = 8
 )
+
+// usualMovePage is the bytes of changes after which a page ends. A target applies so many small rows in about a millisecond.
+const usualMovePage = 128 << 10
 
 // movePage is smaller where the slices of calls are.
 func (e *Env) movePage() int { return max(usualMovePage*e.slice/sliceWork, 2) }
@@ -86,7 +87,7 @@ func (s *Shard) takePage(c *rangeScan) (changes []byte) {
 		s.Flush()
 	case p == nil || p.base < s.released:
 		c.page = &rangePage{base: s.flushed, void: s.applied.voidIDs(), left: slices.Clone(c.left)}
-		s.db.Load().readRangePage(c.page, c.ranges, c.erasing)
+		s.database().readRangePage(c.page, c.ranges, c.erasing, s.env.movePage())
 	case s.mayFreeze():
 		c.left, c.page = p.left, nil
 		return p.changes
@@ -113,9 +114,9 @@ func (s *Shard) isOutdated(c *movedChange) bool {
 	return newest.Kind == wire.Missing || newest.Version != c.value.Version || hidden
 }
 
-func (d *database) readRangePage(p *rangePage, ranges []cluster.HashRange, erasing bool) {
+func (d *database) readRangePage(p *rangePage, ranges []cluster.HashRange, erasing bool, size int) {
 	d.workForOwner(Upkeep, &p.done, func() error {
-		reading := pageReader{rangePage: p, db: d, ranges: ranges, erasing: erasing}
+		reading := pageReader{rangePage: p, db: d, ranges: ranges, erasing: erasing, size: size}
 		if err := d.backing.read(reading.read); err != nil {
 			return err
 		}
@@ -128,15 +129,15 @@ type pageReader struct {
 	db      *database
 	ranges  []cluster.HashRange
 	erasing bool
-	work    int
+	// size is the bytes of changes after which the page ends.
+	size, work int
 	// unwanted is the partition of the last rows, if the page passed over them, and passed counts those.
 	unwanted []byte
 	passed   int
 }
 
 func (p *pageReader) full() bool {
-	size := p.db.shard.env.movePage()
-	return len(p.changes) >= size || p.work >= passedInMovePage*size
+	return len(p.changes) >= p.size || p.work >= passedInMovePage*p.size
 }
 
 func (p *pageReader) wants(partition []byte) bool {

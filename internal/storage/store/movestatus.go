@@ -50,7 +50,7 @@ func (s *Shard) MoveStatus() MoveStatus {
 
 // departure returns the release that the target may lack, whether or not it is applied.
 func (s *Shard) departure() *move.Message {
-	if s.applied.moves.Out == nil && s.overlay.entries.Len() > 0 {
+	if s.applied.moves.Out == nil && s.overlay.unapplied() > 0 {
 		return s.overlay.meta.moves.Out
 	}
 	return s.applied.moves.Out

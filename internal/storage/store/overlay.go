@@ -17,17 +17,22 @@ import (
 	"example.com/catena/internal/storage/store/rows"
 )
 
-// overlay is what the head has executed and not yet applied. It points into
+// Overlay is what the head has executed and not yet applied. It points into
 // those entries' payloads. Nothing is removed key by key: new entries go to the
 // newer of two layers, and a layer is dropped once all its entries are applied.
 // Until then an applied value in it is merely a duplicate of the table's.
-type overlay struct {
+type layers struct {
 	// A layer is nil unless it has an entry that is not applied, or being made.
 	older, newer *layer
 	// entries has all that are not applied, empty ones too.
 	entries ring.Queue[executed]
 	// meta is as of the last record executed. begin sets it if there is no entry.
-	meta   meta
+	meta meta
+}
+
+// headState is the overlay, and what else a head remembers between its entries. It ends with the head.
+type headState struct {
+	layers
 	ticker ids.Ticker
 	// feedDueAt is the monotonic time of the next look at the change feed.
 	feedDueAt time.Duration
@@ -53,9 +58,7 @@ type executed struct {
 type layer struct {
 	// entries counts those that are not yet applied.
 	entries int
-	changes []change
-	// commits has those that are not yet applied.
-	commits ring.Queue[knownCommit]
+	decoded
 	// A slot has the top half of a hash above one more than a place in changes.
 	slots []uint64
 	cuts  rows.Cuts
@@ -68,8 +71,6 @@ const (
 	minSlots = 64
 	// changeSize is what a change takes in a layer, with its slots.
 	changeSize = int(unsafe.Sizeof(change{})) + 4*8
-	// A layer with room for more changes than this is kept only while the entries need it.
-	keptChanges = 8192
 )
 
 // layerPool leaves an idle shard with no layer, and gives a busy one a layer that the processor has cached.
@@ -78,7 +79,7 @@ var layerPool = sync.Pool{New: func() any { return new(layer) }}
 // DropUncommitted forgets all that Execute did and Apply has not seen. It returns the calls that
 // were waiting for holds or votes, which have had no effect. The caller must pass each to Forget.
 func (s *Shard) DropUncommitted() (waiting []Call) {
-	s.overlay, s.mover = overlay{}, mover{stirred: true}
+	s.overlay, s.mover = headState{}, mover{stirred: true}
 	s.endSweep()
 	s.breakLatches(func(l *longCall) bool { return !l.read })
 	return s.resign()
@@ -87,8 +88,14 @@ func (s *Shard) DropUncommitted() (waiting []Call) {
 // OverlaySize returns the bytes that index the entries which are executed and
 // not applied. With small values it is several times their payloads. The caller
 // bounds it, by waiting for Apply.
-func (s *Shard) OverlaySize() (bytes int) {
-	for _, l := range [...]*layer{s.overlay.older, s.overlay.newer} {
+func (s *Shard) OverlaySize() (bytes int) { return s.overlay.size() }
+
+// unapplied counts the entries, empty ones too.
+func (o *layers) unapplied() int { return o.entries.Len() }
+
+// size returns the bytes of the layers, without the payloads that they point into.
+func (o *layers) size() (bytes int) {
+	for _, l := range [...]*layer{o.older, o.newer} {
 		if l != nil {
 			bytes += len(l.changes) * changeSize
 		}
@@ -97,7 +104,7 @@ func (s *Shard) OverlaySize() (bytes int) {
 }
 
 // oldest returns the layer of the oldest entry that has a payload, or nil. Later entries go to another.
-func (o *overlay) oldest() *layer {
+func (o *layers) oldest() *layer {
 	if o.older == nil {
 		o.older, o.newer = o.newer, nil
 	}
@@ -105,7 +112,7 @@ func (o *overlay) oldest() *layer {
 }
 
 // begin prepares for an entry, and returns the meta before it.
-func (o *overlay) begin(applied *meta) *meta {
+func (o *layers) begin(applied *meta) *meta {
 	o.oldest()
 	if o.entries.Len() == 0 {
 		o.meta = *applied
@@ -114,7 +121,7 @@ func (o *overlay) begin(applied *meta) *meta {
 }
 
 // open counts the entry being made, once that has a payload, and returns the layer for its changes.
-func (o *overlay) open() *layer {
+func (o *layers) open() *layer {
 	if o.newer == nil {
 		o.newer = layerPool.Get().(*layer)
 	}
@@ -123,13 +130,13 @@ func (o *overlay) open() *layer {
 }
 
 // add ends the entry being made.
-func (o *overlay) add(e cluster.Entry) {
+func (o *layers) add(e cluster.Entry) {
 	o.meta.position = e.Position
 	o.entries.PushBack(executed{e.Position, len(e.Payload), o.meta.version, o.meta.time})
 }
 
 // mustExpect stops the node if e is about to be applied under later changes that rest on another entry.
-func (o *overlay) mustExpect(e cluster.Entry) {
+func (o *layers) mustExpect(e cluster.Entry) {
 	if o.entries.Len() == 0 {
 		return
 	}
@@ -139,7 +146,7 @@ func (o *overlay) mustExpect(e cluster.Entry) {
 }
 
 // retire notes that the oldest entry, if there is any, has been applied.
-func (o *overlay) retire(applied *meta) {
+func (o *layers) retire(applied *meta) {
 	if o.entries.Len() == 0 {
 		return
 	}
@@ -184,7 +191,7 @@ func (l *layer) slot(k *rows.Key) *uint64 {
 }
 
 // touch prefetches the slots of these hashes.
-func (o *overlay) touch(hashes []uint64) {
+func (o *layers) touch(hashes []uint64) {
 	for _, l := range [...]*layer{o.older, o.newer} {
 		if l == nil || len(l.slots) == 0 {
 			continue
@@ -227,7 +234,7 @@ func (l *layer) get(k *rows.Key) *wire.Value {
 }
 
 // get returns the newest value written to a key, or nil. Cuts are not considered.
-func (o *overlay) get(k *rows.Key) *wire.Value {
+func (o *layers) get(k *rows.Key) *wire.Value {
 	if v := o.newer.get(k); v != nil {
 		return v
 	}
@@ -235,7 +242,7 @@ func (o *overlay) get(k *rows.Key) *wire.Value {
 }
 
 // hiding returns a deleted prefix that hides a row of this version.
-func (o *overlay) hiding(partition, name []byte, version wire.Version) ([]byte, bool) {
+func (o *layers) hiding(partition, name []byte, version wire.Version) ([]byte, bool) {
 	for _, l := range [...]*layer{o.older, o.newer} {
 		if l != nil && !l.cuts.Empty() {
 			if prefix, hidden := l.cuts.Hiding(partition, name, version); hidden {
@@ -247,7 +254,7 @@ func (o *overlay) hiding(partition, name []byte, version wire.Version) ([]byte, 
 }
 
 // changesOf returns the writes and deleted prefixes in a partition's data, and how many changes it has searched.
-func (o *overlay) changesOf(partition []byte) (changes []*change, searched int) {
+func (o *layers) changesOf(partition []byte) (changes []*change, searched int) {
 	for _, l := range [...]*layer{o.older, o.newer} {
 		for i := 0; l != nil && i < len(l.changes); i++ {
 			if c := &l.changes[i]; c.key.Space == rows.Data && bytes.Equal(c.key.Partition, partition) {

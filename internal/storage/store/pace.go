@@ -24,7 +24,7 @@ type classes struct {
 	flushes, upgrade, checksums, sending, receiving, backups *background.Class
 }
 
-func (e *Env) addClasses(o Options) {
+func (e *engineEnv) addClasses(o Options) {
 	add := o.Scheduler.NewClass
 	// A missing copy is a risk, so a busy node still gives copies a quarter of their rate. Each
 	// end also waits for the other, and must make that up. The whole rate bounds the bursts.
@@ -39,13 +39,13 @@ func (e *Env) addClasses(o Options) {
 
 // flushesNeed is the rate at which each shard is flushed once in a round. In an even
 // stream of flushes, the shards hold half of a round's changes. A backlog so raises the rate.
-func (e *Env) flushesNeed() background.Need {
+func (e *engineEnv) flushesNeed() background.Need {
 	perSecond := 2 * float64(e.memory.dirty()) * e.flushCost.share() / e.intake.round(time.Now()).Seconds()
 	return background.Need{PerSecond: max(perSecond, leastPace), Pressure: e.memory.pressure()}
 }
 
 // upgradeNeed has the flushes' pressure, since a flush may be waiting for one of its steps.
-func (e *Env) upgradeNeed() background.Need {
+func (e *engineEnv) upgradeNeed() background.Need {
 	return background.Need{PerSecond: leastPace, Pressure: e.memory.pressure()}
 }
 

@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	fetchWorkers = 32
 	// Calls share one job and one reader, which opens each layer of the database once.
 	// They wait for each other's reads, so a group is large only when the batch is.
 	leastGroup, largestGroup, groupsInBatch = 4, 32, 4
@@ -34,7 +33,7 @@ func (s *Shard) HasParked(partition fair.Key) bool { return s.parkedBy[partition
 // validFetch returns what was read for a call, unless memory has since let go of changes that the read may lack.
 func (s *Shard) validFetch(call *Call) *fetch {
 	f := call.fetch
-	if f == nil || f.db != s.db.Load() || s.hasLapsed(f) {
+	if f == nil || f.db != s.database() || s.hasLapsed(f) {
 		return nil
 	}
 	if e := f.expiring; e != nil && e.void.through(f.partition) != s.applied.voidIDs().through(f.partition) {
@@ -44,7 +43,7 @@ func (s *Shard) validFetch(call *Call) *fetch {
 }
 
 func (s *Shard) hasLapsed(f *fetch) bool {
-	return f != nil && f.db == s.db.Load() && f.base < s.released
+	return f != nil && f.db == s.database() && f.base < s.released
 }
 
 // park lists all that the call may need and memory lacks, so that one trip to
@@ -56,7 +55,7 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 		}
 	}
 	if v.fetch == nil {
-		v.fetch = newFetch(s.db.Load(), s.flushed)
+		v.fetch = newFetch(s.database(), s.flushed)
 	}
 	f := v.fetch
 	f.ownsRequest = call.fetch != nil
@@ -124,7 +123,7 @@ func (v *view) wantID(r *request) {
 	}
 	v.wantStandIn(r)
 	if verdict, err := v.verdict(space, id); !errors.Is(err, errCold) {
-		if v.shard.overlay.meta.mayBeUndone(r, verdict) {
+		if r.mayBeUndone(&v.shard.overlay.meta, verdict) {
 			v.want(spaceNamed, tombstoneName(r.Partition, id), true)
 		}
 		return
@@ -199,16 +198,16 @@ func (s *Shard) dispatchParked() {
 	if len(s.parking) == 0 {
 		return
 	}
-	d := s.db.Load()
+	d := s.database()
 	size := min(max(len(s.parking)/groupsInBatch, leastGroup), largestGroup)
 	for group := range slices.Chunk(slices.Clone(s.parking), size) {
 		if !d.enter() {
 			s.handBack(group, false)
 			continue
 		}
-		d.backing.start(Fetches, func() {
+		d.start(Fetches, func() {
 			defer d.leave()
-			err := d.fetchAll(group)
+			err := fetchAll(d, group)
 			if err != nil {
 				d.fail(err)
 			}
@@ -250,7 +249,7 @@ func (s *Shard) Warmed() []Call {
 		if s.parkedBy[f.key]--; s.parkedBy[f.key] == 0 {
 			delete(s.parkedBy, f.key)
 		}
-		if f.db != s.db.Load() {
+		if f.db != s.database() {
 			continue
 		}
 		if s.pins[f.base]--; s.pins[f.base] == 0 {

@@ -10,8 +10,8 @@ import (
 
 // SomePartitions returns up to limit of the partitions that have keys on disk, and fewer
 // if it cannot read them. Any goroutine but the owner may call it.
-func (s *Shard) SomePartitions(limit int) (partitions [][]byte) {
-	d := s.db.Load()
+func (s *tenant) SomePartitions(limit int) (partitions [][]byte) {
+	d := s.database()
 	if !d.enter() {
 		return nil
 	}

@@ -19,10 +19,25 @@ type Record interface {
 	apply(r *entryReader)
 }
 
-// conditional is a Record that a head logs only in some states.
-type conditional interface {
-	// admit reports whether the record has nothing left to do, or else why it must not be logged now.
-	admit(x *execution) (done bool, _ error)
+// admit reports whether a record has nothing left to do, or else why it must not be logged now. Most kinds have no conditions.
+func (x *execution) admit(step Record) (done bool, _ error) {
+	switch step := step.(type) {
+	case *Switch:
+		return x.admitSwitch(step)
+	case *SetSlot:
+		return x.admitSetSlot(step)
+	case *LockStep:
+		return x.admitLockStep(step)
+	case *endOfCheck:
+		return x.admitEndOfCheck(step)
+	case *Redecide:
+		return x.admitRedecide(step)
+	case *Replay:
+		return x.admitReplay(step)
+	case *Rewrite:
+		return x.admitRewrite(step)
+	}
+	return false, nil
 }
 
 // recordKind is a record's tag. The numbers are stored.
@@ -76,6 +91,9 @@ type recordTraits struct {
 	// step says that an operator's command may send it: see DecodeStep.
 	step bool
 }
+
+// traitsOf returns those of a record's kind.
+func traitsOf(r Record) recordTraits { return recordKinds[r.kind()] }
 
 var recordKinds = map[recordKind]recordTraits{
 	kindEffects:       {name: "effects", blank: blank[Effects], level: release.Level1, versioned: true, grows: true},

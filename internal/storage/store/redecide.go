@@ -26,8 +26,8 @@ func (d *Redecide) decode(body *wire.Decoder) {
 	}
 }
 
-// admit is stopped by no freeze and no full disk, since the commit has happened.
-func (d *Redecide) admit(x *execution) (done bool, _ error) {
+// admitRedecide is stopped by no freeze and no full disk, since the commit has happened.
+func (x *execution) admitRedecide(d *Redecide) (done bool, _ error) {
 	if !x.MayExecute() {
 		return false, errBusy
 	} else if x.overlay.meta.origin.Stage == Restoring {

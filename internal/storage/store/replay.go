@@ -144,8 +144,8 @@ func (p *Replay) CheckHome(shard cluster.ShardID, owners cluster.Owners) (strang
 	return errors.Join(err, stranger)
 }
 
-// admit keeps the shard a leap above its source, which may have jumped since the backup, and may do so again after its last record here.
-func (p *Replay) admit(x *execution) (done bool, _ error) {
+// admitReplay keeps the shard a leap above its source, which may have jumped since the backup, and may do so again after its last record here.
+func (x *execution) admitReplay(p *Replay) (done bool, _ error) {
 	if m := &x.overlay.meta; p.count > 0 && m.origin.restores(p.Backup) && uint64(m.version) < cluster.LeastLeap(uint64(p.version)) {
 		x.raiseVersions(cluster.Leap(uint64(p.version), x.random()))
 	}

@@ -121,7 +121,7 @@ func (b *BeginRestore) decode(body *wire.Decoder) {
 }
 
 // logEarliest gives that time a record of its own. It returns the rest of the step.
-func (b BeginRestore) logEarliest(x *execution) Record {
+func (x *execution) logEarliest(b BeginRestore) Record {
 	if x.overlay.meta.origin.Stage == Empty || x.overlay.meta.origin.restores(b.Backup) {
 		x.leaveBehind(b.Earliest)
 		if x.noteLoss(); x.overlay.meta.origin.Stage == Empty && (b.Lost != 0 || x.overlay.meta.lost != loss{}) {

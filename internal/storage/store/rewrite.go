@@ -68,8 +68,8 @@ func (w *Rewrite) cause() changes.Cause {
 	return changes.Internal
 }
 
-// admit takes only a receipt.
-func (w *Rewrite) admit(x *execution) (done bool, _ error) {
+// admitRewrite takes only a receipt.
+func (x *execution) admitRewrite(w *Rewrite) (done bool, _ error) {
 	state := &x.overlay.meta
 	if !w.isReceipt() {
 		return false, ErrOldRestore

@@ -137,7 +137,7 @@ func (r *replica) scanWork(op wire.Op) (w scanWork) {
 			w.deadNames++
 		}
 	}
-	w.ranges = deletedRanges(r.t, r.env.fs, r.db.Load().dir)
+	w.ranges = deletedRanges(r.t, r.env.fs, r.database().dir)
 	return w
 }
 

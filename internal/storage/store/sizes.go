@@ -28,13 +28,13 @@ const (
 
 // Weigh returns the sizes of the named partitions, and of the most largest that it finds. In a large shard it finds
 // those with over about a hundredth of the bytes, and a sample of the others. Any goroutine but the owner may call it.
-func (s *Shard) Weigh(ctx context.Context, named [][]byte, most int) (sizes []partitions.Size, err error) {
+func (s *tenant) Weigh(ctx context.Context, named [][]byte, most int) (sizes []partitions.Size, err error) {
 	if size, _ := s.Size(); s.use.dirty()*unflushedPart > size {
 		flushing, cancel := context.WithTimeout(ctx, flushPatience)
 		_ = s.AwaitFlush(flushing) // the sizes are then a little old
 		cancel()
 	}
-	d := s.db.Load()
+	d := s.database()
 	if !d.enter() {
 		return nil, errGone
 	}

@@ -22,7 +22,7 @@ var errGone = errors.New("the shard's database was closed, replaced or found dam
 const sendingMemory = 2 << 20
 
 // AwaitSending reserves the memory for making and sending one checkpoint. So it bounds how many are sent at once.
-func (s *Shard) AwaitSending(ctx context.Context) (*ledger.Lease, error) {
+func (s *tenant) AwaitSending(ctx context.Context) (*ledger.Lease, error) {
 	lease := s.env.ledger.Copies.Lease()
 	return &lease, lease.Await(ctx, sendingMemory)
 }
@@ -34,7 +34,7 @@ type Checkpoint struct {
 	// Level is at least that of its last entry.
 	Level release.Level
 
-	env     *Env
+	env     *engineEnv
 	sender  *ship.Sender
 	discard func() error
 }
@@ -42,8 +42,8 @@ type Checkpoint struct {
 // Checkpoint makes a copy with at least all that was applied when it was called. If the flush of that finds no space, a
 // copy up to least will do, unless that is zero. The log keeps the rest.
 // It may be called from any goroutine but the owner, whose next Poll it waits for.
-func (s *Shard) Checkpoint(ctx context.Context, least cluster.Seq) (*Checkpoint, error) {
-	d := s.db.Load()
+func (s *tenant) Checkpoint(ctx context.Context, least cluster.Seq) (*Checkpoint, error) {
+	d := s.database()
 	flushed, err := d.awaitFlushOr(ctx, least)
 	if err != nil {
 		return nil, err
@@ -155,8 +155,8 @@ func (c *Checkpoint) Discard() error { return c.discard() }
 // MakeWay deletes the tables of a damaged database, for a snapshot that has no room beside them, and reports whether
 // it had any. One that only failed to be read may be sound at the next start, so it stays unless evenUnread is set.
 // Any goroutine may call it, but not during Install or Erase.
-func (s *Shard) MakeWay(evenUnread bool) (freed bool, _ error) {
-	e, d := s.env, s.db.Load()
+func (s *tenant) MakeWay(evenUnread bool) (freed bool, _ error) {
+	e, d := s.env, s.database()
 	if !d.damaged.Load() {
 		return false, nil
 	}
@@ -182,14 +182,14 @@ func (s *Shard) MakeWay(evenUnread bool) (freed bool, _ error) {
 }
 
 // TablesSize is about what MakeWay would free. It waits for the disk.
-func (s *Shard) TablesSize() int64 { return s.env.sizeOf(s.db.Load().dir) }
+func (s *tenant) TablesSize() int64 { return s.env.sizeOf(s.database().dir) }
 
 // Snapshot is a complete copy of a shard, staged on disk.
 type Snapshot struct {
 	// Position is the last entry in it.
 	Position cluster.Position
 
-	env   *Env
+	env   *engineEnv
 	shard cluster.ShardID
 	dir   string
 }
@@ -198,7 +198,7 @@ type Snapshot struct {
 func (s *Snapshot) Discard() error { return s.env.fs.RemoveAll(s.dir) }
 
 // ReceiveSnapshot stages and syncs what a Checkpoint has sent, in the folder of the shard that is to install it.
-func (e *Env) ReceiveSnapshot(ctx context.Context, shardDir string, r io.Reader) (*Snapshot, error) {
+func (e *engineEnv) ReceiveSnapshot(ctx context.Context, shardDir string, r io.Reader) (*Snapshot, error) {
 	// It must not wait for memory: its sender holds some, and two nodes may be sending to each other.
 	lease := e.ledger.Copies.Lease()
 	lease.Set(ship.BufferSize)
@@ -231,7 +231,7 @@ func (s *Snapshot) receive(ctx context.Context, r io.Reader) error {
 }
 
 // inspect opens a copy of a database for reading.
-func (e *Env) inspect(dir string, use func(*disk.DB, meta) error) error {
+func (e *engineEnv) inspect(dir string, use func(*disk.DB, meta) error) error {
 	db, err := e.disk.Open(dir, disk.Inspect, func(error) {})
 	if err != nil {
 		return err

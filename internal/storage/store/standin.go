@@ -78,7 +78,7 @@ func standInName(partition, id []byte) []byte {
 }
 
 // standInNames returns the rows that may stand in for a request's ID. Most calls have none to read.
-func (m *meta) standInNames(r *request) [][]byte {
+func (r *request) standInNames(m *meta) [][]byte {
 	if len(r.Name) > 0 || ids.TimeOf(r.Expiring[:]) >= m.copied {
 		return nil
 	}
@@ -86,14 +86,14 @@ func (m *meta) standInNames(r *request) [][]byte {
 }
 
 func (v *view) wantStandIn(r *request) {
-	for _, name := range v.shard.overlay.meta.standInNames(r) {
+	for _, name := range r.standInNames(&v.shard.overlay.meta) {
 		v.want(spaceNamed, name, true)
 	}
 }
 
 // hasStandIn is for a request whose ID has no applied outcome. A refusal counts unless the commit may have applied in the source.
 func (x *execution) hasStandIn(r *request, refused bool) (bool, error) {
-	for _, name := range x.overlay.meta.standInNames(r) {
+	for _, name := range r.standInNames(&x.overlay.meta) {
 		var row wire.Value
 		if err := x.view.get(new(x.view.partition.Key(spaceNamed, name)), true, &row); err != nil {
 			return false, err

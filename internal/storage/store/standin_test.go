@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/catena/internal/base/wire"
 )
 
@@ -55,9 +57,10 @@ func TestAStandInBarsAnIDFromFarAhead(t *testing.T) {
 	r.answersWarmAndCold(ahead, wire.TooOld)
 	r.wantGold(5)
 
-	var loaded brought
-	if loaded.take(&Row{NamedIDRow, ahead.Partition, row.Key, row.Value}); loaded.copied != r.applied.copied {
-		t.Errorf("after a restore, calls look for stand-ins up to %d, and not %d", loaded.copied, r.applied.copied)
+	restored := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+	restored.commitRecords(&BeginRestore{Backup: "b"}, &LoadRows{Backup: "b", Rows: (&Row{NamedIDRow, ahead.Partition, row.Key, row.Value}).Append(nil)})
+	if restored.applied.copied != r.applied.copied {
+		t.Errorf("after a restore, calls look for stand-ins up to %d, and not %d", restored.applied.copied, r.applied.copied)
 	}
 }
 

@@ -190,7 +190,7 @@ func (x *execution) gatherDue(w *sweep) {
 			w.cursor = indexed{at: w.rewind}
 		}
 		if w.rewind = 0; w.cursor.at.Before(x.timing.due) {
-			w.page = x.db.Load().readIndexPage(w.cursor, x.timing.due, most)
+			w.page = x.database().readIndexPage(w.cursor, x.timing.due, most)
 		}
 	}
 	w.untrimmed = w.untrimmed || len(items) > 0 || x.rows.NextDeadline().Before(x.timing.due)
@@ -307,7 +307,7 @@ func (x *execution) trimIndex(w *sweep) {
 	x.logAs(&Swept{before}, 0)
 }
 
-func (o *overlay) firstDeadline() (first wire.Deadline) {
+func (o *layers) firstDeadline() (first wire.Deadline) {
 	for _, l := range [...]*layer{o.older, o.newer} {
 		for i := 0; l != nil && i < len(l.changes); i++ {
 			first = first.Earlier(l.changes[i].value.Deadline)

@@ -11,7 +11,7 @@ import (
 )
 
 // tidy removes what an earlier run has left in a shard's folder, and returns the database's number.
-func (e *Env) tidy(shardDir string) (int, error) {
+func (e *engineEnv) tidy(shardDir string) (int, error) {
 	if err := durable.MakeDir(e.fs, shardDir); err != nil {
 		return 0, err
 	}
@@ -38,7 +38,7 @@ func (e *Env) tidy(shardDir string) (int, error) {
 }
 
 // findDatabases returns, in order, the numbers of the folders that hold a file of a database, or else the first number.
-func (e *Env) findDatabases(shardDir string) (numbers []int, _ error) {
+func (e *engineEnv) findDatabases(shardDir string) (numbers []int, _ error) {
 	names, err := databaseFolders.List(e.fs, shardDir)
 	if err != nil {
 		return nil, err
@@ -64,7 +64,7 @@ func (e *Env) findDatabases(shardDir string) (numbers []int, _ error) {
 
 // checkReplaces fails unless an Install that was cut short can have left both databases. The
 // second then has the next number, is sound, and reaches as far as the first, if that is sound too.
-func (e *Env) checkReplaces(shardDir string, old, next int) error {
+func (e *engineEnv) checkReplaces(shardDir string, old, next int) error {
 	oldDir, nextDir := e.databaseDir(shardDir, old), e.databaseDir(shardDir, next)
 	rivals := fmt.Errorf("both %s and %s hold a database, and neither is known to replace the other; move the one that is a copy out of the data folder", oldDir, nextDir)
 	if next != old+1 {
@@ -82,7 +82,7 @@ func (e *Env) checkReplaces(shardDir string, old, next int) error {
 }
 
 // reach returns the last entry of a database, and changes nothing. One that is not complete counts as corrupt.
-func (e *Env) reach(dir string) (last cluster.Seq, _ error) {
+func (e *engineEnv) reach(dir string) (last cluster.Seq, _ error) {
 	mode, err := e.judge(dir)
 	if err != nil {
 		return 0, err
@@ -98,14 +98,14 @@ func (e *Env) reach(dir string) (last cluster.Seq, _ error) {
 }
 
 // removeDatabase is durable, so no crash leaves two whose numbers are further apart than one.
-func (e *Env) removeDatabase(dir string) error {
+func (e *engineEnv) removeDatabase(dir string) error {
 	if err := databaseFiles.Vacate(e.fs, dir); err != nil {
 		return err
 	}
 	return durable.SyncDir(e.fs, e.fs.PathDir(dir))
 }
 
-func (e *Env) removeCopies(shardDir string) error {
+func (e *engineEnv) removeCopies(shardDir string) error {
 	erased, err := erasedFolders.List(e.fs, shardDir)
 	for _, name := range erased {
 		err = errors.Join(err, databaseFiles.Vacate(e.fs, e.fs.PathJoin(shardDir, name)))

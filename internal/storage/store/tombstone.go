@@ -68,7 +68,7 @@ func tombstoneEnd(at ids.Millis, window time.Duration) ids.Millis {
 }
 
 // mayBeUndone spares most replays a read. A restore that leaves tombstones moves the earliest call past the time of every ID that has run.
-func (m *meta) mayBeUndone(r *request, verdict []byte) bool {
+func (r *request) mayBeUndone(m *meta, verdict []byte) bool {
 	return len(r.Name) == 0 && ids.TimeOf(r.Expiring[:]) < m.earliest && Undoable(verdict)
 }
 

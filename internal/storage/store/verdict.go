@@ -63,11 +63,12 @@ func appendVerdict(b []byte, r *wire.Request, o *wire.Outcome) []byte {
 	return o.Append(appendFingerprint(b, r))
 }
 
-// appendVerdict adds the names of the guests, and the stamp. If the record has no room for the names it has their starts,
+// appendFullVerdict adds the names of the guests that the operations have, and the stamp.
+// If the record has no room for the names it has their starts,
 // of at least 64 bytes, which can only deny the outcome to a caller who may have it.
-func (r *request) appendVerdict(b []byte, o *wire.Outcome, stamp []byte) []byte {
+func appendFullVerdict(b []byte, r *wire.Request, ops []wire.Op, o *wire.Outcome, stamp []byte) []byte {
 	start := len(b)
-	if b = appendVerdict(b, &r.Request, o); !r.Spans && stamp == nil || o.Status == wire.TooOld {
+	if b = appendVerdict(b, r, o); !r.Spans && stamp == nil || o.Status == wire.TooOld {
 		return b
 	}
 	const lengths = 18 + 2*wire.MaxPartitions
@@ -75,7 +76,7 @@ func (r *request) appendVerdict(b []byte, o *wire.Outcome, stamp []byte) []byte 
 		names [wire.MaxPartitions + 3][]byte
 		space [128]byte
 	)
-	guests := r.Partitions(names[:0], r.all)[1:]
+	guests := r.Partitions(names[:0], ops)[1:]
 	share := (ids.MaxRecord - lengths - len(r.Partition) - wire.MaxID - (len(b) - start) - len(stamp)) / max(len(guests), 1)
 	for i, name := range guests {
 		guests[i] = name[:min(len(name), share)]

@@ -236,7 +236,7 @@ func TestIDsOfOneMillisecondAreFoundWithoutReadingThemAll(t *testing.T) {
 		}
 	}
 	largest := 0
-	check(t, r.db.Load().disk.Read(func(reader *disk.Reader) error {
+	check(t, r.database().disk.Read(func(reader *disk.Reader) error {
 		return reader.Scan([]byte{byte(spaceStray)}, contentEnd, func(_, records []byte) (bool, error) {
 			largest = max(largest, len(records))
 			return true, nil

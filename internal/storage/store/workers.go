@@ -3,7 +3,7 @@ package store
 import "sync"
 
 // workers runs jobs in the order given, on a fixed number of goroutines. Its
-// queue is bounded by those who fill it: see Shard.Parked.
+// queue is bounded by those who fill it: see store.Shard.Parked.
 type workers struct {
 	mu      sync.Mutex
 	changed sync.Cond
@@ -55,3 +55,6 @@ func (w *workers) stop() {
 	w.changed.Broadcast()
 	w.running.Wait()
 }
+
+// fetchWorkers is how many reads for parked calls a node runs at once.
+const fetchWorkers = 32

@@ -127,7 +127,7 @@ func (x *execution) commit(r *request) (result *txn.Result, moved [][]byte, err 
 func (x *execution) record(r *request, result *txn.Result) {
 	x.start()
 	space, name := r.id()
-	x.reply = r.appendVerdict(x.reply[:0], &result.Outcome, x.stampFor(r))
+	x.reply = appendFullVerdict(x.reply[:0], &r.Request, r.all, &result.Outcome, x.stampFor(r))
 	id := ids.Record{Partition: r.Partition, ID: name, Named: space == spaceNamed, Verdict: x.reply}
 	var version wire.Version
 	// A named ID's row may follow a deleted one, and rows are ordered by their versions.

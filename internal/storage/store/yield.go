@@ -7,11 +7,11 @@ package store
 const leastCacheInTables = 8
 
 // Resident returns about the bytes that the tables have of the system's memory.
-func (e *Env) Resident() int64 { return e.pool.Resident() }
+func (e *engineEnv) Resident() int64 { return e.pool.Resident() }
 
 // FitInto says how many bytes the rest of the node leaves to the tables. It must be repeated, since the shards take
 // their time to evict, and it is what returns that memory to the system. It never waits for the disk.
-func (e *Env) FitInto(room int64) {
+func (e *engineEnv) FitInto(room int64) {
 	m := &e.memory
 	m.yielded.Store(max(m.tables()-room, 0))
 	// Changes take about half of the tables, so beyond that only the filters and indexes have anything to give.
