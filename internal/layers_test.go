@@ -9,9 +9,10 @@ import (
 
 // orders has some folders' subfolders, from the bottom up. "." stands for the package in the folder itself.
 var orders = map[string][]string{
-	"internal":            {"base", "dispatch", "admin", "storage", "replication", "membership", "gateway", "backup", "node", "cli", "check"},
-	"internal/backup":     {"target", "retry", "format", "scripted", "load", "protocol", "serve", "control", "take", "restore", "partition", "namedids", "jsonl", "."},
-	"internal/membership": {"state", "detect", "plan", "feed", "group", "agent", "."},
+	"internal":               {"base", "dispatch", "admin", "storage", "replication", "membership", "gateway", "backup", "node", "cli", "check"},
+	"internal/backup":        {"target", "retry", "format", "scripted", "load", "protocol", "serve", "control", "take", "restore", "partition", "namedids", "jsonl", "."},
+	"internal/membership":    {"state", "detect", "plan", "feed", "group", "agent", "."},
+	"internal/storage/store": {"arena", "handles", "pairs", "ship", "disk", "packs", "rows", "ids", "feed", "record", "digests", "overlay", "engine", "."},
 }
 
 // rank returns the place of a package in a folder's order, which is -1 if that lacks it.

@@ -7,7 +7,7 @@ import (
 
 	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/partition"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 type reopenCommand struct {
@@ -17,10 +17,10 @@ type reopenCommand struct {
 	clusterFlags `embed:""`
 }
 
-var closedStates = map[store.Content]string{
-	store.Intact:     "is unchanged; `catena reopen` with its name opens it",
-	store.PartOfCopy: "has a part of a copy; `catena reopen` with its name deletes that, and opens it",
-	store.Torn:       "may have lost keys to its restore; run that again, or open it with no keys by `catena reopen --empty` with its name",
+var closedStates = map[record.Content]string{
+	record.Intact:     "is unchanged; `catena reopen` with its name opens it",
+	record.PartOfCopy: "has a part of a copy; `catena reopen` with its name deletes that, and opens it",
+	record.Torn:       "may have lost keys to its restore; run that again, or open it with no keys by `catena reopen --empty` with its name",
 }
 
 func (c *reopenCommand) Run(ctx context.Context, console *Console) error {
@@ -37,7 +37,7 @@ func (c *reopenCommand) Run(ctx context.Context, console *Console) error {
 			return err
 		case lock == nil:
 			console.confirm("the partition %q is open", *c.Partition)
-		case lock.Content == store.Intact:
+		case lock.Content == record.Intact:
 			console.confirm("opened %q as it was", *c.Partition)
 		default:
 			console.confirm("opened %q with no keys", *c.Partition)

@@ -17,7 +17,7 @@ import (
 	"example.com/catena/internal/base/diskuse"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/spares"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 // sizePatience is how long a scrape or a status waits for the folders to be measured.
@@ -33,7 +33,7 @@ type diskUse struct {
 // folderSizes counts each file once. So a checkpoint has only the files that the database and the log have let go.
 type folderSizes struct {
 	databases           map[cluster.ShardID]int64
-	scratch             map[store.Purpose]int64
+	scratch             map[engine.Purpose]int64
 	shards, log, others int64
 }
 
@@ -52,8 +52,8 @@ func (n *node) measureFolder() *folderSizes {
 }
 
 func (n *node) walkFolder() *folderSizes {
-	s := &folderSizes{databases: map[cluster.ShardID]int64{}, scratch: map[store.Purpose]int64{}}
-	counter, parts := diskuse.Counter{}, store.ListParts(n.folder.ShardsDir())
+	s := &folderSizes{databases: map[cluster.ShardID]int64{}, scratch: map[engine.Purpose]int64{}}
+	counter, parts := diskuse.Counter{}, engine.ListParts(n.folder.ShardsDir())
 	for _, part := range parts {
 		bytes := counter.Allocated(part.Dir)
 		if s.shards += bytes; part.Purpose == "" {
@@ -108,13 +108,13 @@ func (n *node) holdings() []admin.Holding {
 	return slices.DeleteFunc(all, func(h admin.Holding) bool { return h.Bytes <= 0 })
 }
 
-func (n *node) holderOf(purpose store.Purpose) string {
+func (n *node) holderOf(purpose engine.Purpose) string {
 	switch purpose {
-	case store.ForBackup:
+	case engine.ForBackup:
 		return "old files that a backup or an export still needs, for " + cmp.Or(admin.Some(n.diskUse.backups.Hosts()), "a command that has ended")
-	case store.ForChecksum:
+	case engine.ForChecksum:
 		return "old files that a comparison of replicas still needs"
-	case store.ForSending:
+	case engine.ForSending:
 		return "old files that a snapshot for another node still needs"
 	}
 	return "snapshots that it is receiving"

@@ -8,20 +8,20 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // faultRoutes lets a test change the range table of a shard that the node leads, and so part a range from its data.
 func (n *node) faultRoutes(mux *http.ServeMux) {
 	mux.HandleFunc("POST /admin/faults/assign", func(w http.ResponseWriter, r *http.Request) {
 		var shard cluster.ShardID
-		var record store.Assign
+		var rec record.Assign
 		if !transport.Number(w, r, "shard", &shard) {
 			return
 		}
-		if err := json.NewDecoder(r.Body).Decode(&record); err != nil {
+		if err := json.NewDecoder(r.Body).Decode(&rec); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
-		} else if _, err := n.replicas.Commit(r.Context(), shard, &record); err != nil {
+		} else if _, err := n.replicas.Commit(r.Context(), shard, &rec); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	})

@@ -31,6 +31,7 @@ import (
 	"example.com/catena/internal/storage/folder"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 const (
@@ -166,7 +167,7 @@ func (n *node) start(ctx context.Context) error {
 	debug.SetGCPercent(garbageAtStart)
 	defer func() { go n.budget.spaceCollections(ctx) }()
 	go n.space.Spares.Run(ctx)
-	n.stores, err = store.NewEnv(store.Options{
+	n.stores, err = store.NewEnv(engine.Options{
 		FS: n.storeFS, Memory: n.budget.stores, Ledger: n.memory, FlushAfter: n.budget.flushAfter, MayMerge: n.space.MayMerge, Drafts: n.log.Drafts,
 		Spares: n.space.Spares, Scheduler: n.scheduler, CopyRate: int64(n.CopyRate), Fatal: n.fatal, Logger: n.logger,
 	})

@@ -10,14 +10,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/catena/internal/storage/spares"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 // checkRights refuses the files that a run as another user has left. The node could read them, and
 // would serve until it had to recycle a segment, or to link to a table for a backup or a repair.
 func checkRights(logDir, shardsDir string) error {
 	paths := append(filesOfNode(logDir), shardsDir)
-	for _, part := range store.ListParts(shardsDir) {
+	for _, part := range engine.ListParts(shardsDir) {
 		paths = append(append(paths, filepath.Dir(part.Dir)), filesOfNode(part.Dir)...)
 	}
 	for _, path := range paths {

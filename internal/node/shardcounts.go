@@ -2,7 +2,7 @@ package node
 
 import (
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // samplePartitions is how many are taken from each database. A few dozen nearly always leave one number.
@@ -22,7 +22,7 @@ func (n *node) deduceShardCounts() (counts cluster.ShardCounts) {
 		if _, spans := n.log.Shard(shard).Held(); len(spans) > 0 {
 			entries, _ := n.readLog(shard, spans[0])
 			for _, e := range entries {
-				partitions = append(partitions, store.PartitionsIn(e.Payload)...)
+				partitions = append(partitions, record.PartitionsIn(e.Payload)...)
 			}
 		}
 		for _, partition := range partitions {

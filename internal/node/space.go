@@ -11,7 +11,7 @@ import (
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/spares"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 // logsInDisk says what part of the disk the log may take, and what part of the free space it aims at.
@@ -23,12 +23,12 @@ const segmentsInData = 8
 func (n *node) newAccount(ctx context.Context) *space.Account {
 	pool := spares.New(spares.Options{FS: faultfs.Wrap(n.guard, n.Dir), Dir: n.Dir, KindOf: kindOf, Scheduler: n.scheduler})
 	return space.New(ctx, space.Options{
-		FS: pool.Files(), Dir: n.Dir, IsTable: store.IsTable, IsFlush: store.IsFlush, IsCopy: store.IsCopy, Spares: pool, Fatal: n.fatal, Logger: n.logger,
+		FS: pool.Files(), Dir: n.Dir, IsTable: engine.IsTable, IsFlush: engine.IsFlush, IsCopy: engine.IsCopy, Spares: pool, Fatal: n.fatal, Logger: n.logger,
 	})
 }
 
 func kindOf(path string) spares.Kind {
-	if store.IsTable(path) {
+	if engine.IsTable(path) {
 		return spares.Table
 	}
 	return wal.KindOf(path)

@@ -8,7 +8,7 @@ import (
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // A cluster cedes its place to a standby by an entry in each shard's log. It then serves no call until an operator takes it back.
@@ -20,7 +20,7 @@ func (c *Cluster) MayCede() error {
 
 // Site returns the addresses of the cluster's nodes and members, by which a promotion can find it later.
 // cessionsIn returns all that the service and those shards know of.
-func (c *Cluster) cessionsIn(seen map[cluster.ShardID]store.Origin) (all cluster.Cessions) {
+func (c *Cluster) cessionsIn(seen map[cluster.ShardID]record.Origin) (all cluster.Cessions) {
 	for _, shard := range c.Newest().Shards {
 		all = all.Join(shard.Cessions).Join(seen[shard.ID].Cessions)
 	}
@@ -31,7 +31,7 @@ func (c *Cluster) cessionsIn(seen map[cluster.ShardID]store.Origin) (all cluster
 func (c *Cluster) noteCessions(ctx context.Context, client *http.Client, shard cluster.ShardID, news cluster.Cessions, answer *protocol.RestoreAnswer) error {
 	if answer.Cessions.Covers(news) {
 		return nil
-	} else if err := c.SwitchShard(ctx, client, shard, store.Switch{Kind: store.NoteCessions, Cessions: news}, answer); err != nil {
+	} else if err := c.SwitchShard(ctx, client, shard, record.Switch{Kind: record.NoteCessions, Cessions: news}, answer); err != nil {
 		return err
 	} else if !answer.Cessions.Covers(news) {
 		return errSwitching

@@ -19,7 +19,8 @@ import (
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/replication/replica"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 const (
@@ -132,13 +133,13 @@ func (p *Part) receiveOutline(answer []byte) error {
 	return nil
 }
 
-// Settle returns what each part has yet to apply of the cut's commits over several partitions. See store.Settle.
-func (c *Cut) Settle(partition string) ([]*store.Settlement, error) {
+// Settle returns what each part has yet to apply of the cut's commits over several partitions. See record.Settle.
+func (c *Cut) Settle(partition string) ([]*record.Settlement, error) {
 	pending := make([][]byte, len(c.Parts))
 	for i, p := range c.Parts {
 		pending[i] = p.pending
 	}
-	return store.Settle(pending, []byte(partition))
+	return record.Settle(pending, []byte(partition))
 }
 
 func (c *Cut) askAll(ctx context.Context, k protocol.Kind, request []byte, patience time.Duration, take func(*Part, []byte) error) error {
@@ -203,7 +204,7 @@ func (c *Cut) Close() {
 }
 
 // Scan hands the wanted records to take, in encoded blocks that it may keep. A part can be scanned once.
-func (p *Part) Scan(ctx context.Context, wanted store.Selection, take func(block []byte) error) error {
+func (p *Part) Scan(ctx context.Context, wanted engine.Selection, take func(block []byte) error) error {
 	st := p.Conn
 	defer st.Close()
 	defer context.AfterFunc(ctx, func() { _ = st.Close() })()

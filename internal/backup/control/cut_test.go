@@ -11,7 +11,7 @@ import (
 
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/protocol"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 func TestAScanThatNobodyReadsFreesTheOtherParts(t *testing.T) {
@@ -27,7 +27,7 @@ func TestAScanThatNobodyReadsFreesTheOtherParts(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go func() {
-			_ = cut.Parts[0].Scan(ctx, store.Selection{}, func([]byte) error {
+			_ = cut.Parts[0].Scan(ctx, engine.Selection{}, func([]byte) error {
 				<-ctx.Done()
 				return ctx.Err()
 			})

@@ -17,7 +17,7 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // Feed changes every shard's change feed, unless to is nil, and returns what each has then.
@@ -124,7 +124,7 @@ func (c *Cluster) setSlots(ctx context.Context, choose func(before []changes.Slo
 				return nil
 			}
 			var after protocol.RestoreAnswer
-			err := c.Post(ctx, client, shard, store.EncodeStep(&store.SetSlot{Slot: *slot}, time.Now()), &after)
+			err := c.Post(ctx, client, shard, record.EncodeStep(&record.SetSlot{Slot: *slot}, time.Now()), &after)
 			named[shard] = after.Shards
 			return err
 		})

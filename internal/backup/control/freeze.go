@@ -14,11 +14,11 @@ import (
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // Freeze returns once every shard has committed an entry after which it records no request.
-func (c *Cluster) Freeze(ctx context.Context) error { return c.switchAll(ctx, store.Freeze, nil) }
+func (c *Cluster) Freeze(ctx context.Context) error { return c.switchAll(ctx, record.Freeze, nil) }
 
 // Thawing says which closed shards a thaw opens, beside the frozen ones.
 type Thawing struct {
@@ -49,7 +49,7 @@ func (c *Cluster) Thaw(ctx context.Context, how Thawing) error {
 		if err := whyClosed(access); err != nil {
 			return err
 		}
-		return c.switchAll(ctx, store.Thaw, takeBack)
+		return c.switchAll(ctx, record.Thaw, takeBack)
 	}
 	// One empty shard that is opened would spoil a restore that has begun on others.
 	access, err := c.Probe(ctx)
@@ -59,7 +59,7 @@ func (c *Cluster) Thaw(ctx context.Context, how Thawing) error {
 	if slices.Contains(access, cluster.Restoring) {
 		return errRestoring
 	}
-	return c.switchAll(ctx, store.OpenEmpty, takeBack)
+	return c.switchAll(ctx, record.OpenEmpty, takeBack)
 }
 
 var (
@@ -76,7 +76,7 @@ var (
 const glanceFor = 2 * time.Second
 
 // glance returns the origins of the shards that answer at once.
-func (c *Cluster) glance(ctx context.Context) map[cluster.ShardID]store.Origin {
+func (c *Cluster) glance(ctx context.Context) map[cluster.ShardID]record.Origin {
 	client := c.Network.HTTPClient()
 	defer client.CloseIdleConnections()
 	ctx, cancel := context.WithTimeout(ctx, glanceFor)
@@ -85,7 +85,7 @@ func (c *Cluster) glance(ctx context.Context) map[cluster.ShardID]store.Origin {
 		asking sync.WaitGroup
 		mu     sync.Mutex
 	)
-	seen := map[cluster.ShardID]store.Origin{}
+	seen := map[cluster.ShardID]record.Origin{}
 	for _, shard := range c.AllShards() {
 		asking.Go(func() {
 			var answer protocol.RestoreAnswer
@@ -101,9 +101,9 @@ func (c *Cluster) glance(ctx context.Context) map[cluster.ShardID]store.Origin {
 }
 
 // SwitchShard has a shard take a switch, unless another has come since its answer. It replaces that answer.
-func (c *Cluster) SwitchShard(ctx context.Context, client *http.Client, shard cluster.ShardID, to store.Switch, answer *protocol.RestoreAnswer) error {
+func (c *Cluster) SwitchShard(ctx context.Context, client *http.Client, shard cluster.ShardID, to record.Switch, answer *protocol.RestoreAnswer) error {
 	to.After = answer.Switches
-	step := store.EncodeStep(&to, time.Now())
+	step := record.EncodeStep(&to, time.Now())
 	*answer = protocol.RestoreAnswer{}
 	return c.Post(ctx, client, shard, step, answer)
 }
@@ -120,12 +120,12 @@ func whyClosed(access []cluster.Access) error {
 }
 
 // switchAll also finds the shards that the command's status lacked. A frozen shard releases no range, so its answer names all that have had one from it.
-func (c *Cluster) switchAll(ctx context.Context, kind store.SwitchKind, takeBack cluster.Cessions) error {
+func (c *Cluster) switchAll(ctx context.Context, kind record.SwitchKind, takeBack cluster.Cessions) error {
 	return c.UntilAllKnown(func() (int, error) { return c.switchKnown(ctx, kind, takeBack) })
 }
 
 // switchKnown returns the number of shards, going by their range tables.
-func (c *Cluster) switchKnown(ctx context.Context, kind store.SwitchKind, takeBack cluster.Cessions) (int, error) {
+func (c *Cluster) switchKnown(ctx context.Context, kind record.SwitchKind, takeBack cluster.Cessions) (int, error) {
 	access, named := make([]cluster.Access, c.Shards), make([]int, c.Shards)
 	err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
 		var now protocol.RestoreAnswer
@@ -136,15 +136,15 @@ func (c *Cluster) switchKnown(ctx context.Context, kind store.SwitchKind, takeBa
 			return err
 		}
 		// A shard that a thaw would leave closed keeps its freeze, for the time after its restore.
-		if access[shard] = now.Access(c.Settings.Closes(shard)); kind == store.Thaw && access[shard].LacksRestore() {
+		if access[shard] = now.Access(c.Settings.Closes(shard)); kind == record.Thaw && access[shard].LacksRestore() {
 			return nil
-		} else if now.Cessions.Ceded() && kind != store.Freeze {
+		} else if now.Cessions.Ceded() && kind != record.Freeze {
 			return retry.Final(errCeded)
 		}
-		if err := c.SwitchShard(ctx, client, shard, store.Switch{Kind: kind}, &now); err != nil {
+		if err := c.SwitchShard(ctx, client, shard, record.Switch{Kind: kind}, &now); err != nil {
 			return err
 		}
-		if now.Frozen != (kind == store.Freeze) || kind == store.OpenEmpty && now.Stage == store.Empty {
+		if now.Frozen != (kind == record.Freeze) || kind == record.OpenEmpty && now.Stage == record.Empty {
 			return errSwitching
 		}
 		named[shard] = now.Shards
@@ -155,21 +155,21 @@ func (c *Cluster) switchKnown(ctx context.Context, kind store.SwitchKind, takeBa
 	}
 	if err != nil {
 		return 0, fmt.Errorf("%w\nSome shards may be frozen and others not. Run `catena freeze` or `catena thaw` again", err)
-	} else if closed := whyClosed(access); kind == store.Thaw && closed != nil {
+	} else if closed := whyClosed(access); kind == record.Thaw && closed != nil {
 		return 0, fmt.Errorf("%w\nAny shards that are not closed have been thawed", closed)
 	}
 	return slices.Max(named), nil
 }
 
 // checkSwitched comes after all shards have switched. So a freeze and a thaw that both pass it came in one order on every shard.
-func (c *Cluster) checkSwitched(ctx context.Context, kind store.SwitchKind, before []cluster.Access) error {
+func (c *Cluster) checkSwitched(ctx context.Context, kind record.SwitchKind, before []cluster.Access) error {
 	return c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
-		if kind == store.Thaw && before[shard].LacksRestore() {
+		if kind == record.Thaw && before[shard].LacksRestore() {
 			return nil
 		}
 		var now protocol.RestoreAnswer
 		err := c.Post(ctx, client, shard, nil, &now)
-		if err == nil && now.Frozen != (kind == store.Freeze) {
+		if err == nil && now.Frozen != (kind == record.Freeze) {
 			return retry.Final(errors.New("another freeze or thaw has undone this one"))
 		}
 		return err

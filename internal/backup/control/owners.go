@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // CutAll takes a cut of all shards, in which each hash has exactly one owner.
@@ -21,7 +21,7 @@ func (c *Cluster) CutAndKeep(ctx context.Context, keep string) (*Cut, error) {
 // CutPartition takes a cut of the shard that owns a partition. If the partition has a hold, only the homes know what it has, so all shards are cut.
 func (c *Cluster) CutPartition(ctx context.Context, partition string) (*Cut, error) {
 	cut, err := c.CutOwner(ctx, partition)
-	if err != nil || !store.IsHeld(cut.Parts[0].pending, []byte(partition)) {
+	if err != nil || !record.IsHeld(cut.Parts[0].pending, []byte(partition)) {
 		return cut, err
 	}
 	cut.Close()

@@ -18,7 +18,7 @@ import (
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/progress"
 	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // Reading is a command's way through a finished backup.
@@ -107,7 +107,7 @@ func (r *Reading) ReadPiece(ctx context.Context, source cluster.ShardID, piece f
 }
 
 // EachRow may visit the first rows again, after a failure.
-func (r *Reading) EachRow(ctx context.Context, piece format.Piece, read *atomic.Int64, visit func(*store.Row, []byte) error) error {
+func (r *Reading) EachRow(ctx context.Context, piece format.Piece, read *atomic.Int64, visit func(*record.Row, []byte) error) error {
 	path := target.Path(r.Target, piece.Name)
 	return retry.Do(ctx, r.Patience, func() error {
 		return piece.Read(ctx, path, r.opener(piece), read, func(file io.Reader) error {

@@ -10,7 +10,7 @@ import (
 
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/protocol"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 // waitingPart returns a part of a cut, and its head's end of the connection.
@@ -37,7 +37,7 @@ func TestAPartMayWaitADayForItsTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, head := waitingPart(t)
 		p.keepWanted()
-		time.AfterFunc(24*time.Hour, func() { _ = p.Scan(t.Context(), store.Selection{}, nil) })
+		time.AfterFunc(24*time.Hour, func() { _ = p.Scan(t.Context(), engine.Selection{}, nil) })
 		if _, err := head.ExpectScan(); err != nil {
 			t.Fatal(err)
 		}

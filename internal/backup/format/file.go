@@ -19,7 +19,7 @@ import (
 
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 const (
@@ -33,8 +33,8 @@ const (
 )
 
 // Records visits the records of a block. Each comes with its encoded form, and is valid until visit returns.
-func Records(block []byte, visit func(r *store.Row, encoded []byte) error) error {
-	var r store.Row
+func Records(block []byte, visit func(r *record.Row, encoded []byte) error) error {
+	var r record.Row
 	for len(block) > 0 {
 		d := wire.NewDecoder(block)
 		if r.Decode(&d); d.Err() != nil {
@@ -50,11 +50,11 @@ func Records(block []byte, visit func(r *store.Row, encoded []byte) error) error
 }
 
 // Add counts a row. It fits Records.
-func (c *Counts) Add(r *store.Row, _ []byte) error {
+func (c *Counts) Add(r *record.Row, _ []byte) error {
 	switch r.Kind {
-	case store.KeyRow:
+	case record.KeyRow:
 		c.Keys++
-	case store.NamedIDRow, store.ExpiringIDRow:
+	case record.NamedIDRow, record.ExpiringIDRow:
 		c.IDs++
 	default:
 		c.Others++

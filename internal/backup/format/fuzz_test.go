@@ -8,13 +8,14 @@ import (
 	"testing"
 
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func FuzzManifest(f *testing.F) {
 	f.Add((&Manifest{Format: PiecedFormat, Shards: make([]ShardFile, 1)}).Seal())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if m, err := decodeManifest(b); err == nil && (len(m.Shards) != 1 || m.Shards[0].Summary != store.Summary{} || m.Shards[0].Content != Content{} || len(m.Shards[0].Pieces) > 0) {
+		if m, err := decodeManifest(b); err == nil && (len(m.Shards) != 1 || m.Shards[0].Summary != engine.Summary{} || m.Shards[0].Content != Content{} || len(m.Shards[0].Pieces) > 0) {
 			t.Fatalf("a changed manifest was accepted: %+v", m)
 		}
 	})
@@ -22,8 +23,8 @@ func FuzzManifest(f *testing.F) {
 
 // FuzzShardFile checks that no block comes out of a file unless it went in.
 func FuzzShardFile(f *testing.F) {
-	record := store.Row{Kind: store.KeyRow, Partition: []byte("p"), Name: []byte("k"), Value: wire.Value{Kind: wire.Counter, Version: 1}}
-	block, path := record.Append(nil), filepath.Join(f.TempDir(), "shard")
+	rec := record.Row{Kind: record.KeyRow, Partition: []byte("p"), Name: []byte("k"), Value: wire.Value{Kind: wire.Counter, Version: 1}}
+	block, path := rec.Append(nil), filepath.Join(f.TempDir(), "shard")
 	if _, err := writeFile(path, new(atomic.Int64), func(take func([]byte) error) error { return take(block) }); err != nil {
 		f.Fatal(err)
 	}

@@ -18,8 +18,9 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/owned"
 	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // A format numbers the layout of the manifest and of the files. See docs/formats-backup.md.
@@ -65,7 +66,7 @@ type Manifest struct {
 
 // ShardFile describes one shard's rows. From PiecedFormat on it has Ranges and Pieces, and no SHA256 of its own.
 type ShardFile struct {
-	store.Summary
+	engine.Summary
 	Content
 	// Ranges are the hashes that it owned.
 	Ranges []cluster.HashRange `json:"ranges,omitempty"`
@@ -121,7 +122,7 @@ func (m *Manifest) PiecesOf(shard cluster.ShardID) []Piece {
 func (m *Manifest) ShardTime() ids.Millis { return m.Carried().Time }
 
 // Carried joins all shards', since a shard of another cluster may inherit from any of them.
-func (m *Manifest) Carried() (all store.Carried) {
+func (m *Manifest) Carried() (all record.Carried) {
 	for _, f := range m.Shards {
 		all = all.Join(f.Carried)
 	}

@@ -14,8 +14,9 @@ import (
 	"example.com/catena/internal/base/progress"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -56,22 +57,22 @@ func Export(ctx context.Context, c *control.Cluster, out io.Writer, o ExportOpti
 		return lines.flush(err)
 	}
 	for i, part := range cut.Parts {
-		wanted := store.Selection{KeysOnly: true, Partition: []byte(partition)}
+		wanted := engine.Selection{KeysOnly: true, Partition: []byte(partition)}
 		if o.IDs {
-			wanted, lines.edge = store.Selection{Exported: true, Of: []byte(partition)}, part.Edge
+			wanted, lines.edge = engine.Selection{Exported: true, Of: []byte(partition)}, part.Edge
 			lines.earliest = part.Earliest
 		}
 		lines.enter([]byte(partition))
 		err := part.Scan(ctx, wanted, func(block []byte) error {
-			return flush(format.Records(block, func(r *store.Row, _ []byte) error {
+			return flush(format.Records(block, func(r *record.Row, _ []byte) error {
 				switch {
 				case partition != "" && string(r.Partition) != partition:
-				case r.Kind == store.KeyRow:
+				case r.Kind == record.KeyRow:
 					return settlements[i].Pass(r, lines.add)
-				case r.Kind == store.ExpiringIDRow:
+				case r.Kind == record.ExpiringIDRow:
 					lines.addID(r)
 				// A tombstone only speaks of an expiring ID's verdict, which stays behind.
-				case r.Kind == store.NamedIDRow && (!store.IsTombstone(&r.Value) || store.IsStandIn(&r.Value)):
+				case r.Kind == record.NamedIDRow && (!record.IsTombstone(&r.Value) || record.IsStandIn(&r.Value)):
 					return lines.add(r)
 				}
 				return nil
@@ -141,7 +142,7 @@ type lineWriter struct {
 	partition []byte
 }
 
-func (w *lineWriter) add(r *store.Row) error {
+func (w *lineWriter) add(r *record.Row) error {
 	w.enter(r.Partition)
 	w.addLine(r)
 	return nil
@@ -153,32 +154,32 @@ func (w *lineWriter) enter(partition []byte) {
 		return
 	}
 	if w.partition = append(w.partition[:0], partition...); w.earliest != 0 {
-		w.addLine(store.BareEarliestCallRow(partition, w.earliest))
+		w.addLine(record.BareEarliestCallRow(partition, w.earliest))
 	}
 	if w.edge > ids.Millis(wire.MinDeadline) {
-		w.addStandIn(partition, store.StandInBefore(partition, w.edge, w.window))
+		w.addStandIn(partition, record.StandInBefore(partition, w.edge, w.window))
 	}
 }
 
 // addID enters no partition, since expiring IDs come in the order of their times.
-func (w *lineWriter) addID(r *store.Row) {
-	if r.Kind == store.ExpiringIDRow {
-		w.addStandIn(r.Partition, store.StandIn(r.Partition, r.Name, r.Value.Bytes, w.window))
+func (w *lineWriter) addID(r *record.Row) {
+	if r.Kind == record.ExpiringIDRow {
+		w.addStandIn(r.Partition, record.StandIn(r.Partition, r.Name, r.Value.Bytes, w.window))
 	} else {
 		w.addLine(r)
 	}
 }
 
 func (w *lineWriter) addStandIn(partition []byte, row txn.Write) {
-	w.addLine(&store.Row{Kind: store.NamedIDRow, Partition: partition, Name: row.Key, Value: row.Value})
+	w.addLine(&record.Row{Kind: record.NamedIDRow, Partition: partition, Name: row.Key, Value: row.Value})
 }
 
-func (w *lineWriter) addLine(r *store.Row) {
+func (w *lineWriter) addLine(r *record.Row) {
 	if w.lines > 0 {
 		w.endLine(firstMark, w.lines == 1)
 	}
 	w.pending = appendFields(w.pending, r)
-	if w.lines++; r.Kind == store.NamedIDRow && r.IsFence() {
+	if w.lines++; r.Kind == record.NamedIDRow && r.IsFence() {
 		w.idMarks++
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"example.com/catena/internal/base/progress"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // ImportOptions adjust an import.
@@ -82,7 +82,7 @@ func (m *importer) check(ctx context.Context) error {
 	return readRows(m.in, m.Into, func(r row) error {
 		if r.isID() {
 			if m.ids++; r.asID().IsFence() {
-				m.needs = max(m.needs, store.LevelOfID(&r.asID().Value))
+				m.needs = max(m.needs, record.LevelOfID(&r.asID().Value))
 			}
 		} else {
 			m.rows.Add(1)

@@ -19,7 +19,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 const (
@@ -29,10 +29,10 @@ const (
 )
 
 // appendFields adds a key's or a named ID's line, but for lineEnd.
-func appendFields(b []byte, r *store.Row) []byte {
+func appendFields(b []byte, r *record.Row) []byte {
 	b = appendField(append(b, '{'), "partition", r.Partition)
 	switch b = append(b, ','); {
-	case r.Kind == store.NamedIDRow:
+	case r.Kind == record.NamedIDRow:
 		b = append(appendField(b, "id", r.Name), `,"outcome_bytes":"`...)
 		b = append(base64.StdEncoding.AppendEncode(b, r.Value.Bytes), '"')
 	case r.Value.Kind == wire.Counter:
@@ -66,9 +66,9 @@ type row struct {
 
 func (r *row) isID() bool { return r.id != nil || r.outcome != nil }
 
-func (r *row) asID() *store.Row {
+func (r *row) asID() *record.Row {
 	verdict := wire.Value{Kind: wire.Bytes, Bytes: r.outcome, Deadline: r.value.Deadline}
-	return &store.Row{Kind: store.NamedIDRow, Partition: r.partition, Name: r.id, Value: verdict}
+	return &record.Row{Kind: record.NamedIDRow, Partition: r.partition, Name: r.id, Value: verdict}
 }
 
 func (r *row) expiresAt() time.Time {
@@ -224,7 +224,7 @@ func (r *row) check() error {
 	case r.isID() && (r.key != nil || r.value.Kind != wire.Missing):
 		return errors.New(`a line has a "key" and its value, or an "id" and its outcome, but not both`)
 	case r.isID():
-		return store.CheckVerdict(r.partition, r.id, r.asID().Value)
+		return record.CheckVerdict(r.partition, r.id, r.asID().Value)
 	case len(r.key) == 0:
 		return errors.New(`the "key" is missing or empty`)
 	case r.value.Kind == wire.Missing:

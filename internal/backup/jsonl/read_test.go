@@ -12,7 +12,7 @@ import (
 	"unicode/utf16"
 
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func readAll(text, into string) (rows []row, _ error) {
@@ -25,7 +25,7 @@ func readAll(text, into string) (rows []row, _ error) {
 }
 
 func lineOf(r row) string {
-	return string(appendFields(nil, &store.Row{Partition: r.partition, Name: r.key, Value: r.value})) + lineEnd
+	return string(appendFields(nil, &record.Row{Partition: r.partition, Name: r.key, Value: r.value})) + lineEnd
 }
 
 func TestSpellingsOfOneLine(t *testing.T) {
@@ -86,7 +86,7 @@ func streamOf(t *testing.T, keys int) string {
 	var out strings.Builder
 	w := &lineWriter{out: &out, marked: true}
 	for i := range keys {
-		r := store.Row{Kind: store.KeyRow, Partition: []byte("p"), Name: fmt.Append(nil, i), Value: wire.Value{Kind: wire.Counter, Version: 1}}
+		r := record.Row{Kind: record.KeyRow, Partition: []byte("p"), Name: fmt.Append(nil, i), Value: wire.Value{Kind: wire.Counter, Version: 1}}
 		if err := w.flush(w.add(&r)); err != nil {
 			t.Fatal(err)
 		}

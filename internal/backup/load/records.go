@@ -12,7 +12,7 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // ErrMoved says that the command must look at the shard again before it goes on.
@@ -29,12 +29,12 @@ type ReplayJob struct {
 	Founders int
 	Moved    cluster.RangeTable `json:",omitempty"`
 	// Step has all but Next and Records. Round is the point at which the round began, and has its times.
-	Step  store.Replay
-	Round store.ReplayPoint
+	Step  record.Replay
+	Round record.ReplayPoint
 	// Seen counts the round's records in the sections before these.
 	Seen uint64
 	// End is the point after the round, if these are its last sections.
-	End *store.ReplayPoint
+	End *record.ReplayPoint
 	// Staging is a standby's partition for that. With Stages the records go only there.
 	Staging []byte
 	Stages  bool
@@ -47,7 +47,7 @@ type ReplayJob struct {
 // Replayed is the result of a ReplayJob.
 type Replayed struct {
 	Seen uint64
-	At   store.Replayed
+	At   record.Replayed
 }
 
 // Size returns the bytes of the job's sections.
@@ -85,7 +85,7 @@ func (j *ReplayJob) Run(ctx context.Context, open func(section int) format.Opene
 // ReplayBatch is the step that is filling.
 type ReplayBatch struct {
 	*ReplayJob
-	Pending store.Replay
+	Pending record.Replay
 	Seen    uint64
 	run     changes.Run
 	body    []byte
@@ -112,7 +112,7 @@ func (b *ReplayBatch) Add(r *changes.Record) bool {
 	return len(b.Pending.Records) >= MaxBatch
 }
 
-func (b *ReplayBatch) midway() store.ReplayPoint {
+func (b *ReplayBatch) midway() record.ReplayPoint {
 	point := b.Round
 	point.Count = b.Seen
 	return point
@@ -129,7 +129,7 @@ func (b *ReplayBatch) Finish(ctx context.Context, take Stepper) error {
 }
 
 // Send commits the pending step. Unless the job only stages, that brings the shard to next.
-func (b *ReplayBatch) Send(ctx context.Context, take Stepper, next store.ReplayPoint) error {
+func (b *ReplayBatch) Send(ctx context.Context, take Stepper, next record.ReplayPoint) error {
 	if endsRound := next.From == next.To; b.Stages {
 		b.stage(endsRound)
 		next = b.Pending.At.ReplayPoint
@@ -144,7 +144,7 @@ func (b *ReplayBatch) Send(ctx context.Context, take Stepper, next store.ReplayP
 	switch {
 	case err != nil:
 		return err
-	case origin.Replayed == store.Replayed{ReplayPoint: next, Phase: b.Pending.At.Phase}:
+	case origin.Replayed == record.Replayed{ReplayPoint: next, Phase: b.Pending.At.Phase}:
 	case origin.Replayed == b.Pending.At:
 		return ErrLostRecords(b.Shard)
 	default:

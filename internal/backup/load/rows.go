@@ -12,7 +12,7 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // The batches that one piece is split into take about BatchMemory together, each within these bounds.
@@ -54,7 +54,7 @@ type Plan struct {
 type RowCounts map[cluster.ShardID]uint64
 
 // Stepper commits a step on a shard, and returns the shard's origin after it.
-type Stepper func(context.Context, cluster.ShardID, store.Record) (store.Origin, error)
+type Stepper func(context.Context, cluster.ShardID, record.Record) (record.Origin, error)
 
 // loader splits one piece among the shards that its partitions now belong to.
 type loader struct {
@@ -73,7 +73,7 @@ func (p *Plan) load(ctx context.Context, path string, file io.Reader, want forma
 	senders, ctx := errgroup.WithContext(ctx)
 	l := &loader{Plan: p, take: take, senders: senders, streams: map[cluster.ShardID]*stream{}}
 	err := format.ReadBlocks(file, func(block []byte) error {
-		return format.Records(block, func(record *store.Row, encoded []byte) error { return l.add(ctx, record, encoded) })
+		return format.Records(block, func(rec *record.Row, encoded []byte) error { return l.add(ctx, rec, encoded) })
 	})
 	var records uint64
 	seen := RowCounts{}
@@ -94,9 +94,9 @@ func (p *Plan) load(ctx context.Context, path string, file io.Reader, want forma
 	return seen, cmp.Or(senders.Wait(), err)
 }
 
-func (l *loader) add(ctx context.Context, record *store.Row, encoded []byte) error {
-	if string(record.Partition) != l.partition {
-		l.partition = string(record.Partition)
+func (l *loader) add(ctx context.Context, rec *record.Row, encoded []byte) error {
+	if string(rec.Partition) != l.partition {
+		l.partition = string(rec.Partition)
 		l.current = l.streamTo(ctx, l.Owners.Locate(cluster.HashOf(l.partition)))
 	}
 	st := l.current
@@ -142,7 +142,7 @@ func (l *loader) streamTo(ctx context.Context, target cluster.ShardID) *stream {
 }
 
 func (l *loader) send(ctx context.Context, target cluster.ShardID, b batch) error {
-	step := store.LoadRows{Backup: cmp.Or(l.Names[target], l.Backup), Source: l.Source, After: b.after, Rows: b.records}
+	step := record.LoadRows{Backup: cmp.Or(l.Names[target], l.Backup), Source: l.Source, After: b.after, Rows: b.records}
 	origin, err := l.take(ctx, target, &step)
 	if loaded := origin.Loaded[l.Source]; err == nil && loaded < b.through {
 		return retry.Final(fmt.Errorf("shard %d has %d records from the backup's shard %d instead of %d; either it has lost some, or another restore is running", target, loaded, l.Source, b.through))

@@ -15,7 +15,8 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/dispatch"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // atOnce is how many changes are under way.
@@ -41,7 +42,7 @@ func NewEditor(ctx context.Context, options dispatch.Options) *Editor {
 }
 
 // Adopt gives an ID an outcome unless it has one, other than a refusal of what was applied. The row is not kept.
-func (e *Editor) Adopt(id *store.Row) error { return e.start(wire.KindAdoptID, id, 0) }
+func (e *Editor) Adopt(id *record.Row) error { return e.start(wire.KindAdoptID, id, 0) }
 
 // Forget deletes the IDs that start with prefix in a partition, as far as they had an outcome when it began.
 func (e *Editor) Forget(c *control.Cluster, partition, prefix string) error {
@@ -54,18 +55,18 @@ func (e *Editor) Forget(c *control.Cluster, partition, prefix string) error {
 		return err
 	}
 	for _, part := range cut.Parts {
-		if err := each(e.ctx, part, partition, prefix, func(id *store.Row) error { return e.start(wire.KindForgetID, id, int64(part.Time)) }); err != nil {
+		if err := each(e.ctx, part, partition, prefix, func(id *record.Row) error { return e.start(wire.KindForgetID, id, int64(part.Time)) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func each(ctx context.Context, part *control.Part, partition, prefix string, visit func(*store.Row) error) error {
-	wanted := store.Selection{KeysOnly: true, OnlyNamed: true, Partition: []byte(partition), Prefix: []byte(prefix)}
+func each(ctx context.Context, part *control.Part, partition, prefix string, visit func(*record.Row) error) error {
+	wanted := engine.Selection{KeysOnly: true, OnlyNamed: true, Partition: []byte(partition), Prefix: []byte(prefix)}
 	return part.Scan(ctx, wanted, func(block []byte) error {
-		return format.Records(block, func(r *store.Row, _ []byte) error {
-			if r.Kind != store.NamedIDRow || !bytes.HasPrefix(r.Name, wanted.Prefix) {
+		return format.Records(block, func(r *record.Row, _ []byte) error {
+			if r.Kind != record.NamedIDRow || !bytes.HasPrefix(r.Name, wanted.Prefix) {
 				return errors.New("a node has sent something else than the IDs that were asked for")
 			}
 			return visit(r)
@@ -82,7 +83,7 @@ func (e *Editor) Finish(failed error) error {
 	return cmp.Or(e.calls.Wait(), failed)
 }
 
-func (e *Editor) start(kind wire.Kind, id *store.Row, listedAt int64) error {
+func (e *Editor) start(kind wire.Kind, id *record.Row, listedAt int64) error {
 	e.began.Store(true)
 	row := id.Value
 	row.Bytes = bytes.Clone(row.Bytes)

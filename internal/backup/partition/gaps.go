@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"example.com/catena/internal/backup/format"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // A gap after the time hides what a restore would undo, unless attempts at this same restore have kept the partition closed
@@ -14,14 +14,14 @@ import (
 type gaps struct {
 	// run is the first entry after the last, and under the spell of the lock before each.
 	run   uint64
-	under store.Spell
+	under record.Spell
 }
 
 // crossGap needs all records before the entry to have been taken.
 func (r *rewinder) crossGap(after *format.Entry) error {
 	lock := r.lastLock
 	// Older commits may settle until a lock's first step.
-	if lock == nil || lock.Before != r.before || lock.Steps == 0 && lock.Content == store.Intact {
+	if lock == nil || lock.Before != r.before || lock.Steps == 0 && lock.Content == record.Intact {
 		return r.errGap()
 	} else if err := r.checkGaps(lock); err != nil {
 		return err
@@ -31,7 +31,7 @@ func (r *rewinder) crossGap(after *format.Entry) error {
 }
 
 // checkGaps returns an error unless a later lock shows that the partition was closed in them all.
-func (r *rewinder) checkGaps(lock *store.Lock) error {
+func (r *rewinder) checkGaps(lock *record.Lock) error {
 	if r.gaps.run != 0 && (lock == nil || lock.Spell != r.gaps.under) {
 		return r.errGap()
 	}

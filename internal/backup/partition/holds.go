@@ -13,7 +13,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -98,8 +98,8 @@ func (r *rewinder) findDecisions(ctx context.Context, from *control.Reading) err
 			return err
 		}
 	}
-	take := func(record *changes.Record) error {
-		if c := record.Changes; record.Time < r.before && len(c) > 0 && c[0].Space == store.DecisionSpace && c[0].Value.Kind != wire.Missing {
+	take := func(rec *changes.Record) error {
+		if c := rec.Changes; rec.Time < r.before && len(c) > 0 && c[0].Space == record.DecisionSpace && c[0].Value.Kind != wire.Missing {
 			return r.held.takeDecision(c[0].Value.Bytes)
 		}
 		return nil
@@ -111,8 +111,8 @@ func (r *rewinder) findDecisions(ctx context.Context, from *control.Reading) err
 }
 
 func (r *rewinder) findDecisionsInBackup(ctx context.Context, from *control.Reading, homes []cluster.Hash) error {
-	take := func(row *store.Row, _ []byte) error {
-		if row.Kind == store.DecisionRow {
+	take := func(row *record.Row, _ []byte) error {
+		if row.Kind == record.DecisionRow {
 			return r.held.takeDecision(row.Value.Bytes)
 		}
 		return nil
@@ -155,7 +155,7 @@ func (r *rewinder) settleHolds() (err error) {
 		}
 	}
 	if len(credited) > 0 {
-		err = r.state.eachStep(func(step *store.LockStep, _ int) error { follow(step.Prefixes, step.Writes); return nil })
+		err = r.state.eachStep(func(step *record.LockStep, _ int) error { follow(step.Prefixes, step.Writes); return nil })
 	}
 	for _, held := range holds {
 		prefixes, writes := held.Settle(r.held.Committed(held.Name, held.Ticket).Moved)
@@ -173,7 +173,7 @@ func (r *rewinder) settleHolds() (err error) {
 			err = errors.Join(err, r.state.write(w.Key, w.Value))
 		}
 		if r.ids.ofCopy {
-			err = errors.Join(err, r.takeRow(new(store.TraceRow(held)), nil))
+			err = errors.Join(err, r.takeRow(new(record.TraceRow(held)), nil))
 		}
 	}
 	return err

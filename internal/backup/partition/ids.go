@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -52,9 +52,9 @@ func (f *idFate) take(row *wire.Value, at int64, byRestore bool) {
 	case bytes.Equal(row.Bytes, f.then.Bytes):
 		f.now, f.ended = sameRow, false
 		return
-	case store.Undoable(row.Bytes) || store.IsTombstone(row):
+	case record.Undoable(row.Bytes) || record.IsTombstone(row):
 		f.now = undoneRow
-	case store.IsApplied(row.Bytes):
+	case record.IsApplied(row.Bytes):
 		f.now = jointRow
 	default:
 		f.now = refusalRow
@@ -68,9 +68,9 @@ func (f *idFate) change() (row wire.Value, changes bool) {
 	if !f.ended {
 		row = f.then
 	}
-	if f.now == refusalRow && store.IsApplied(row.Bytes) {
+	if f.now == refusalRow && record.IsApplied(row.Bytes) {
 		// The commit is in force again, so its ID must not deny that.
-		return store.InPlaceOfRefusal(row, f.deadline), true
+		return record.InPlaceOfRefusal(row, f.deadline), true
 	}
 	return row, f.now == undoneRow || f.now == noRow && row.Kind != wire.Missing
 }
@@ -90,7 +90,7 @@ type rewoundIDs struct {
 }
 
 func (r *rewoundIDs) takeEarlier(name []byte, row wire.Value) error {
-	if store.IsMark(&row) && !r.ofCopy {
+	if record.IsMark(&row) && !r.ofCopy {
 		return nil
 	}
 	return r.then.writeID(name, row)
@@ -104,7 +104,7 @@ func (r *rewoundIDs) takeExpiring(id, verdict []byte) error {
 }
 
 func (r *rewoundIDs) takeLater(name []byte, row wire.Value, at int64, byRestore bool) error {
-	if store.IsMark(&row) || store.IsStandIn(&row) {
+	if record.IsMark(&row) || record.IsStandIn(&row) {
 		return nil
 	}
 	return r.later.add(row.Append(wire.AppendBool(binary.AppendVarint(wire.AppendBytes(nil, name), at), byRestore)))
@@ -117,7 +117,7 @@ func (r *rewoundIDs) fates() (map[string]*idFate, error) {
 		fates[string(new(wire.NewDecoder(change)).Bytes())] = new(idFate)
 		return nil
 	})
-	err = errors.Join(err, r.then.eachStep(func(step *store.LockStep, _ int) error {
+	err = errors.Join(err, r.then.eachStep(func(step *record.LockStep, _ int) error {
 		for _, id := range step.IDs {
 			if fate := fates[string(id.Key)]; fate != nil && id.Value.Kind == wire.Missing {
 				*fate = idFate{}
@@ -148,7 +148,7 @@ func (r *rewoundIDs) plan(partition []byte, window time.Duration, now int64, aft
 		return err
 	}
 	err = r.expiring.each(func(id []byte) error {
-		stone := store.Tombstone(partition, id, window)
+		stone := record.Tombstone(partition, id, window)
 		if int64(stone.Value.Deadline) < now {
 			return nil
 		}
@@ -167,25 +167,25 @@ func (r *rewoundIDs) plan(partition []byte, window time.Duration, now int64, aft
 
 // planMissing is for a copy under the partition's own name. It makes steps for the IDs of the time that are not
 // present, and joins the other rows with those that are. It reports whether any ID is among them.
-func (r *rewoundIDs) planMissing(expired txn.Write, window time.Duration, eachPresent func(visit func(*store.Row)) error) (hasIDs bool, _ error) {
+func (r *rewoundIDs) planMissing(expired txn.Write, window time.Duration, eachPresent func(visit func(*record.Row)) error) (hasIDs bool, _ error) {
 	missing := map[string]wire.Value{}
 	r.contradicted = map[string]bool{}
-	err := r.then.eachStep(func(step *store.LockStep, _ int) error {
+	err := r.then.eachStep(func(step *record.LockStep, _ int) error {
 		for _, id := range step.IDs {
 			id.Value.Bytes = bytes.Clone(id.Value.Bytes)
-			missing[string(id.Key)] = store.ForWindow(id.Value, window)
+			missing[string(id.Key)] = record.ForWindow(id.Value, window)
 		}
 		return nil
 	})
 	// The source may have such a row too, from a copy of its own.
-	if row := store.JoinIDs(&expired.Value, new(missing[string(expired.Key)])); row.Kind != wire.Missing {
+	if row := record.JoinIDs(&expired.Value, new(missing[string(expired.Key)])); row.Kind != wire.Missing {
 		missing[string(expired.Key)] = row
 	}
 	if err == nil {
-		err = eachPresent(func(present *store.Row) {
+		err = eachPresent(func(present *record.Row) {
 			if row, copied := missing[string(present.Name)]; copied {
-				joined := store.JoinIDs(&row, &present.Value)
-				if missing[string(present.Name)] = joined; store.Contradicts(&row, &present.Value) {
+				joined := record.JoinIDs(&row, &present.Value)
+				if missing[string(present.Name)] = joined; record.Contradicts(&row, &present.Value) {
 					r.contradicted[string(present.Name)] = joined.Kind != wire.Missing
 				}
 			}
@@ -194,9 +194,9 @@ func (r *rewoundIDs) planMissing(expired txn.Write, window time.Duration, eachPr
 	// The fence that each ID leaves turns away all calls so far, for good. The mark of its earlier use must not replace that.
 	for _, marks := range []bool{false, true} {
 		for name, row := range missing {
-			if err == nil && row.Kind != wire.Missing && store.IsMark(&row) == marks {
-				hasIDs, err = hasIDs || !marks && !store.IsStandIn(&row), r.steps.writeID([]byte(name), row)
-				delete(missing, string(store.MarkName([]byte(name))))
+			if err == nil && row.Kind != wire.Missing && record.IsMark(&row) == marks {
+				hasIDs, err = hasIDs || !marks && !record.IsStandIn(&row), r.steps.writeID([]byte(name), row)
+				delete(missing, string(record.MarkName([]byte(name))))
 			}
 		}
 	}
@@ -209,7 +209,7 @@ func (r *rewoundIDs) planStandIns(partition []byte, window time.Duration, then, 
 	return r.copied.each(func(copied []byte) error {
 		d := wire.NewDecoder(copied)
 		id := d.Bytes()
-		row := store.StandIn(partition, id, d.Rest(), window)
+		row := record.StandIn(partition, id, d.Rest(), window)
 		if int64(row.Value.Deadline) < min(then, now) || int64(ids.TimeOf(id)) > max(then, now)+window.Milliseconds()+ids.MaxAhead.Milliseconds() {
 			return nil
 		}

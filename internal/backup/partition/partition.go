@@ -15,8 +15,8 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
-	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // One partition is restored into a serving cluster in two parts. First all that it needs is read and checked, into
@@ -69,7 +69,7 @@ type rewinder struct {
 	gaps    gaps
 	// lockedThen says that the partition had a lock at the time. lastLock is the one that it has as of scanned, or nil.
 	lockedThen bool
-	lastLock   *store.Lock
+	lastLock   *record.Lock
 	// own has the time and the version of the last step of any restore, which in the end is this run's.
 	own changes.Receipt
 	// later has the transactions since the time, and earlier those before it if any of them is undone.
@@ -109,8 +109,8 @@ func RestorePartition(ctx context.Context, c *control.Cluster, o format.Options,
 	} else if err := r.list(ctx); err != nil {
 		return at, fmt.Errorf("the list of what was undone is incomplete: %w", err)
 	}
-	listed := &store.Rewrite{Receipt: r.receipt(true), Effects: store.Effects{Partition: r.name}}
-	if err := r.send(ctx, store.EncodeStep(listed, time.Now())); err != nil {
+	listed := &record.Rewrite{Receipt: r.receipt(true), Effects: record.Effects{Partition: r.name}}
+	if err := r.send(ctx, record.EncodeStep(listed, time.Now())); err != nil {
 		return at, fmt.Errorf("a later restore may list the same transactions again: %w", err)
 	}
 	return at, nil

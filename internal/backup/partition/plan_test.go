@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -25,15 +25,15 @@ func TestAfterAGapARestoreRemovesAnUndoneIDOnceMore(t *testing.T) {
 func TestACopysTombstonesOutlastItsNewWindow(t *testing.T) {
 	realm, id := []byte("realm"), []byte{1, 0x90, 15: 0}
 	standIn := func(partition, id []byte, window time.Duration) txn.Write {
-		return store.StandIn(partition, id, nil, window)
+		return record.StandIn(partition, id, nil, window)
 	}
-	for _, row := range []func([]byte, []byte, time.Duration) txn.Write{store.Tombstone, standIn} {
+	for _, row := range []func([]byte, []byte, time.Duration) txn.Write{record.Tombstone, standIn} {
 		ids, brought := rewoundIDs{ofCopy: true}, row(realm, id, time.Second)
 		succeed(t, ids.takeEarlier(brought.Key, brought.Value))
-		_, err := ids.planMissing(txn.Write{}, 24*time.Hour, func(func(*store.Row)) error { return nil })
+		_, err := ids.planMissing(txn.Write{}, 24*time.Hour, func(func(*record.Row)) error { return nil })
 		succeed(t, err)
 		var got wire.Deadline
-		succeed(t, ids.steps.eachStep(func(step *store.LockStep, _ int) error {
+		succeed(t, ids.steps.eachStep(func(step *record.LockStep, _ int) error {
 			for _, id := range step.IDs {
 				got = id.Value.Deadline
 			}

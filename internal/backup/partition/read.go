@@ -16,8 +16,8 @@ import (
 	"example.com/catena/internal/base/progress"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func (r *rewinder) prepare(ctx context.Context, o format.Options) (at string, err error) {
@@ -77,18 +77,18 @@ func (r *rewinder) readBackup(ctx context.Context, from *control.Reading) error 
 	return nil
 }
 
-func (r *rewinder) takeRow(row *store.Row, _ []byte) error {
+func (r *rewinder) takeRow(row *record.Row, _ []byte) error {
 	switch {
 	case string(row.Partition) != r.Partition:
-	case row.Kind == store.KeyRow:
+	case row.Kind == record.KeyRow:
 		return r.state.write(row.Name, row.Value)
-	case row.Kind == store.NamedIDRow && r.wantsIDs():
+	case row.Kind == record.NamedIDRow && r.wantsIDs():
 		return r.ids.takeEarlier(row.Name, row.Value)
-	case row.Kind == store.ExpiringIDRow:
+	case row.Kind == record.ExpiringIDRow:
 		return r.ids.takeExpiring(row.Name, row.Value.Bytes)
 	case row.IsLock():
 		r.lockedThen = true
-	case row.Kind == store.HoldRow:
+	case row.Kind == record.HoldRow:
 		return r.held.take(row.Name, row.Value, 0)
 	}
 	return nil
@@ -150,55 +150,55 @@ func (r *rewinder) eachArchived(ctx context.Context, after, last uint64, visit f
 	})
 }
 
-func (r *rewinder) takeRecord(record *changes.Record) (err error) {
-	if string(record.Partition) != r.Partition || record.Version <= r.floor {
+func (r *rewinder) takeRecord(rec *changes.Record) (err error) {
+	if string(rec.Partition) != r.Partition || rec.Version <= r.floor {
 		return nil
 	}
-	r.newest = max(r.newest, record.Version)
-	wanted := record.Time < r.before
+	r.newest = max(r.newest, rec.Version)
+	wanted := rec.Time < r.before
 	if wanted {
-		r.proof.TakeRecord(record)
+		r.proof.TakeRecord(rec)
 	}
-	for i := 0; i < len(record.Changes) && err == nil; i++ {
-		c := &record.Changes[i]
-		if lock, isLock := store.LockIn(record.Partition, c); isLock {
+	for i := 0; i < len(rec.Changes) && err == nil; i++ {
+		c := &rec.Changes[i]
+		if lock, isLock := record.LockIn(rec.Partition, c); isLock {
 			r.lastLock, r.lockedThen = lock, wanted && lock != nil || !wanted && r.lockedThen
-			r.own = changes.Receipt{Time: record.Time, Version: record.Version}
+			r.own = changes.Receipt{Time: rec.Time, Version: rec.Version}
 		}
 		switch {
-		case !wanted && c.Space == store.NamedIDSpace && r.As == "":
-			err = r.ids.takeLater(c.Key, c.Value, record.Time, record.Version == r.own.Version)
-		case !wanted && c.Space == store.HoldSpace:
-			r.held.noteEnd(c.Key, record.Version)
+		case !wanted && c.Space == record.NamedIDSpace && r.As == "":
+			err = r.ids.takeLater(c.Key, c.Value, rec.Time, rec.Version == r.own.Version)
+		case !wanted && c.Space == record.HoldSpace:
+			r.held.noteEnd(c.Key, rec.Version)
 		case !wanted:
-		case c.Space == store.HoldSpace && record.Version != r.own.Version:
-			err = r.held.take(c.Key, c.Value, record.Time)
+		case c.Space == record.HoldSpace && rec.Version != r.own.Version:
+			err = r.held.take(c.Key, c.Value, rec.Time)
 		case c.Space == changes.Keys && c.Prefix:
 			err = r.state.deletePrefix(c.Key)
 		case c.Space == changes.Keys:
 			err = r.state.write(c.Key, c.Value)
-		case c.Space == store.NamedIDSpace && r.wantsIDs():
+		case c.Space == record.NamedIDSpace && r.wantsIDs():
 			err = r.ids.takeEarlier(c.Key, c.Value)
 		}
 	}
-	verdict := wire.Value{Kind: wire.Bytes, Bytes: record.Verdict}
-	if err == nil && len(record.Verdict) > 0 && record.Named && wanted && r.wantsIDs() {
-		err = r.ids.takeEarlier(record.ID, verdict)
-	} else if err == nil && len(record.Verdict) > 0 && !record.Named && wanted {
-		err = r.ids.takeExpiring(record.ID, record.Verdict)
+	verdict := wire.Value{Kind: wire.Bytes, Bytes: rec.Verdict}
+	if err == nil && len(rec.Verdict) > 0 && rec.Named && wanted && r.wantsIDs() {
+		err = r.ids.takeEarlier(rec.ID, verdict)
+	} else if err == nil && len(rec.Verdict) > 0 && !rec.Named && wanted {
+		err = r.ids.takeExpiring(rec.ID, rec.Verdict)
 	}
 	if err != nil || r.As != "" {
 		return err
 	}
 	switch {
-	case len(record.Verdict) == 0, wanted:
-	case record.Named:
-		err = r.ids.takeLater(record.ID, verdict, record.Time, false)
-	case store.Undoable(record.Verdict):
-		err = r.ids.expiring.add(record.ID)
+	case len(rec.Verdict) == 0, wanted:
+	case rec.Named:
+		err = r.ids.takeLater(rec.ID, verdict, rec.Time, false)
+	case record.Undoable(rec.Verdict):
+		err = r.ids.expiring.add(rec.ID)
 	}
 	if err == nil && !wanted {
-		err = r.later.take(record)
+		err = r.later.take(rec)
 	}
-	return errors.Join(err, r.takeReceipt(record))
+	return errors.Join(err, r.takeReceipt(rec))
 }

@@ -18,8 +18,9 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/progress"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -28,7 +29,7 @@ type replacement struct {
 	door
 	*rewinder
 	// lock is as the last step that was sent leaves it.
-	lock store.Lock
+	lock record.Lock
 	// asked says that the first step has been sent, and opening that the last has.
 	asked, opening bool
 	// foundTorn says that it took a Torn lock over, and bringsIDs that it is a copy which adds IDs.
@@ -56,22 +57,22 @@ func (r *replacement) take(ctx context.Context) error {
 		if r.As == "" && found.Before == r.before {
 			r.lock.Spell = found.Spell
 		} else if r.As == "" {
-			r.lock.Spell = store.Spell{Since: locks.Version, Before: r.before}
+			r.lock.Spell = record.Spell{Since: locks.Version, Before: r.before}
 		}
 		if err := errors.Join(r.checkContent(found.Content), r.checkGaps(&found)); err != nil {
 			return retry.Final(err)
 		}
-		r.lock.Content, r.foundTorn, r.asked = found.Content, found.Content == store.Torn, true
-		return r.postTo(ctx, shard, r.encode(&store.LockStep{Act: store.TakeLock, Lock: r.lock, Seen: locks.Version}, 0))
+		r.lock.Content, r.foundTorn, r.asked = found.Content, found.Content == record.Torn, true
+		return r.postTo(ctx, shard, r.encode(&record.LockStep{Act: record.TakeLock, Lock: r.lock, Seen: locks.Version}, 0))
 	})
 	if err != nil {
 		return err
 	}
-	return r.send(ctx, r.next(&store.LockStep{Act: store.WriteLocked}, 0))
+	return r.send(ctx, r.next(&record.LockStep{Act: record.WriteLocked}, 0))
 }
 
 // next encodes the step that follows the last.
-func (r *replacement) next(step *store.LockStep, size int) []byte {
+func (r *replacement) next(step *record.LockStep, size int) []byte {
 	r.lock.Steps++
 	step.Lock = r.lock
 	return r.encode(step, size)
@@ -90,7 +91,7 @@ func (r *replacement) checkLocked(ctx context.Context) error {
 			return true, nil
 		}
 		// Another step ends the wait for a lock that is gone, and for a record that has fallen into a gap.
-		return false, r.send(ctx, r.next(&store.LockStep{Act: store.WriteLocked}, 0))
+		return false, r.send(ctx, r.next(&record.LockStep{Act: record.WriteLocked}, 0))
 	})
 	if err != nil {
 		return err
@@ -100,7 +101,7 @@ func (r *replacement) checkLocked(ctx context.Context) error {
 
 func (r *replacement) planCopiedIDs(ctx context.Context) (err error) {
 	// Marks that have gone rely on the source's earliest call. Writing any row among the IDs raises the shard's past that.
-	bare := store.BareEarliestCallRow(r.name, ids.Millis(r.taken.UnixMilli()))
+	bare := record.BareEarliestCallRow(r.name, ids.Millis(r.taken.UnixMilli()))
 	if err := r.ids.takeEarlier(bare.Name, bare.Value); err != nil {
 		return err
 	}
@@ -109,10 +110,10 @@ func (r *replacement) planCopiedIDs(ctx context.Context) (err error) {
 	}
 	var expired txn.Write
 	if edge := r.sourceEdge(); edge > ids.Millis(wire.MinDeadline) {
-		expired = store.StandInBefore(r.name, edge, r.Settings.IDWindow)
+		expired = record.StandInBefore(r.name, edge, r.Settings.IDWindow)
 	}
-	r.bringsIDs, err = r.ids.planMissing(expired, r.Settings.IDWindow, func(visit func(*store.Row)) error {
-		return r.scan(ctx, store.Selection{OnlyNamed: true, Marks: true, Traces: true}, func(row *store.Row, _ []byte) error { visit(row); return nil })
+	r.bringsIDs, err = r.ids.planMissing(expired, r.Settings.IDWindow, func(visit func(*record.Row)) error {
+		return r.scan(ctx, engine.Selection{OnlyNamed: true, Marks: true, Traces: true}, func(row *record.Row, _ []byte) error { visit(row); return nil })
 	})
 	// Clients may have acted on either outcome, so only the operator can settle these.
 	for _, name := range slices.Sorted(maps.Keys(r.ids.contradicted)) {
@@ -139,25 +140,25 @@ func (r *replacement) checkEdge(context.Context) error {
 }
 
 // checkContent keeps a copy from a partition that its own restore has left unfinished.
-func (r *replacement) checkContent(content store.Content) error {
-	if content == store.Torn && r.As != "" && r.As != r.Partition {
+func (r *replacement) checkContent(content record.Content) error {
+	if content == record.Torn && r.As != "" && r.As != r.Partition {
 		return fmt.Errorf("the partition %q is not empty: it is in the middle of a restore of its own", r.As)
 	}
 	return nil
 }
 
 // checkVacant returns an error unless a copy may replace the partition.
-func (r *replacement) checkVacant(ctx context.Context, content store.Content) error {
-	if content != store.Intact {
+func (r *replacement) checkVacant(ctx context.Context, content record.Content) error {
+	if content != record.Intact {
 		return r.checkContent(content)
 	}
-	return r.scan(ctx, store.Selection{}, func(*store.Row, []byte) error {
+	return r.scan(ctx, engine.Selection{}, func(*record.Row, []byte) error {
 		return retry.Final(fmt.Errorf("the partition %q is not empty; clear it, or choose another", r.As))
 	})
 }
 
 // scan visits the partition's keys, or its named IDs. It may visit the first again, after a failure.
-func (r *replacement) scan(ctx context.Context, wanted store.Selection, visit func(*store.Row, []byte) error) error {
+func (r *replacement) scan(ctx context.Context, wanted engine.Selection, visit func(*record.Row, []byte) error) error {
 	wanted.KeysOnly, wanted.Partition = true, r.name
 	return r.Persist(ctx, func() error {
 		// No call can read a partition that is closed.
@@ -174,7 +175,7 @@ func (r *replacement) checkVacantEarly(ctx context.Context) error {
 	if r.As == "" {
 		return nil
 	}
-	var locks *store.Locks
+	var locks *record.Locks
 	if err := r.Persist(ctx, func() (err error) { _, locks, err = r.look(ctx); return err }); err != nil {
 		return err
 	}
@@ -184,9 +185,9 @@ func (r *replacement) checkVacantEarly(ctx context.Context) error {
 
 func (r *replacement) fill(ctx context.Context) error {
 	if r.As != "" {
-		r.lock.Content = max(r.lock.Content, store.PartOfCopy)
+		r.lock.Content = max(r.lock.Content, record.PartOfCopy)
 	} else {
-		r.lock.Content = store.Torn
+		r.lock.Content = record.Torn
 	}
 	// A full $TMPDIR must show before any key is deleted.
 	if err := errors.Join(r.ids.plan(r.name, r.Settings.IDWindow, r.own.Time, r.gaps.run != 0), r.ids.steps.finish(), r.state.finish()); err != nil {
@@ -208,7 +209,7 @@ func (r *replacement) fill(ctx context.Context) error {
 		}
 		return nil
 	})
-	send := func(step *store.LockStep, size int) error {
+	send := func(step *record.LockStep, size int) error {
 		sent.Add(int64(size))
 		select {
 		case ready <- r.next(step, size):
@@ -217,7 +218,7 @@ func (r *replacement) fill(ctx context.Context) error {
 			return context.Cause(sending)
 		}
 	}
-	emptying := &store.LockStep{Act: store.WriteLocked, Effects: store.DeleteAll(r.name)}
+	emptying := &record.LockStep{Act: record.WriteLocked, Effects: record.DeleteAll(r.name)}
 	if r.origin != r.ID {
 		emptying.Foreign = r.newest
 	}
@@ -231,7 +232,7 @@ func (r *replacement) fill(ctx context.Context) error {
 	}
 	if err == nil && r.bringsIDs {
 		// To give the copy up from here on would leave IDs that answer for keys which are gone.
-		r.lock.Content = store.Torn
+		r.lock.Content = record.Torn
 	}
 	if err == nil {
 		err = second.eachStep(send)
@@ -241,7 +242,7 @@ func (r *replacement) fill(ctx context.Context) error {
 }
 
 func (r *replacement) open(ctx context.Context) error {
-	step := &store.LockStep{Act: store.OpenRestored}
+	step := &record.LockStep{Act: record.OpenRestored}
 	switch r.opening = true; {
 	case r.As == "":
 		step.Receipt = r.receipt(false)
@@ -260,10 +261,10 @@ func (r *replacement) withdraw(ctx context.Context) string {
 	if !r.asked {
 		return "This command has changed nothing"
 	}
-	ended, err := r.giveUp(ctx, func(lock store.Lock) error {
+	ended, err := r.giveUp(ctx, func(lock record.Lock) error {
 		if lock.Owner != r.lock.Owner {
-			return store.ErrOvertaken
-		} else if lock.Content == store.Torn {
+			return record.ErrOvertaken
+		} else if lock.Content == record.Torn {
 			return errTorn
 		}
 		return nil
@@ -275,7 +276,7 @@ func (r *replacement) withdraw(ctx context.Context) string {
 		return "The last step may have taken effect or not. `catena reopen` shows whether the partition is closed, and the same command lists what this one has undone"
 	case errors.Is(err, errTorn):
 		return "The partition stays closed until the same command has succeeded. `catena reopen --empty` would open it with no keys"
-	case err == nil || errors.Is(err, store.ErrOvertaken):
+	case err == nil || errors.Is(err, record.ErrOvertaken):
 		return "This command does not keep the partition closed"
 	}
 	return "The partition may be closed. Run the same command again, or `catena reopen`"

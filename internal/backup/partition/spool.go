@@ -12,7 +12,7 @@ import (
 
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -73,7 +73,7 @@ type stepSpool struct {
 	// taken counts the changes.
 	taken int
 
-	step        store.LockStep
+	step        record.LockStep
 	bytes       int
 	writes, ids map[string]int
 	// copies has the step's names and values.
@@ -137,8 +137,8 @@ func (s *stepSpool) flush() error {
 		return nil
 	}
 	// The sender sets these anew.
-	s.step.Act, s.step.Content, s.step.Partition = store.WriteLocked, store.Torn, []byte{0}
-	s.encoded = store.EncodeStepIn(s.encoded, &s.step, time.Time{})
+	s.step.Act, s.step.Content, s.step.Partition = record.WriteLocked, record.Torn, []byte{0}
+	s.encoded = record.EncodeStepIn(s.encoded, &s.step, time.Time{})
 	s.step.IDs, s.step.Prefixes, s.step.Writes = s.step.IDs[:0], s.step.Prefixes[:0], s.step.Writes[:0]
 	s.copies, s.bytes = s.copies[:0], 0
 	clear(s.writes)
@@ -154,15 +154,15 @@ func (s *stepSpool) finish() error {
 	return s.out.Flush()
 }
 
-func (s *stepSpool) eachStep(visit func(step *store.LockStep, size int) error) error {
+func (s *stepSpool) eachStep(visit func(step *record.LockStep, size int) error) error {
 	if err := s.flush(); err != nil {
 		return err
 	}
 	return s.each(func(message []byte) error {
-		step, err := store.DecodeStep(message)
+		step, err := record.DecodeStep(message)
 		if err != nil {
 			return err
 		}
-		return visit(step.(*store.LockStep), len(message))
+		return visit(step.(*record.LockStep), len(message))
 	})
 }

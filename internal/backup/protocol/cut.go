@@ -9,12 +9,13 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 // PartInfo is what a head says of its shard at a cut.
 type PartInfo struct {
 	Shard cluster.ShardID `json:"-"`
-	store.Summary
+	engine.Summary
 	Speaks
 	Access cluster.Access     `json:"access,omitempty"`
 	Expiry format.Expiry      `json:"id_expiry,omitzero"`

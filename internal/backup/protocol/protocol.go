@@ -16,14 +16,15 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // Both paths take the parameter "shard", and are served by that shard's head.
 const (
 	// CutPath is a connection that carries messages. It also takes "hold_ms", and in "keep" the name of a cut that all replicas are to keep.
 	CutPath = "/admin/v1/cut"
-	// RestorePath takes a POST of what store.EncodeStep returns, and answers with a RestoreAnswer.
+	// RestorePath takes a POST of what record.EncodeStep returns, and answers with a RestoreAnswer.
 	RestorePath = "/admin/v1/restore"
 )
 
@@ -66,18 +67,18 @@ func (s Speaks) Newest() int { return max(s.Format, format.FirstFormat) }
 
 // ScanRequest is the body of KindScan.
 type ScanRequest struct {
-	store.Selection
+	engine.Selection
 	Speaks
 }
 
 // RestoreAnswer is a shard's state after a request to RestorePath.
 type RestoreAnswer struct {
-	store.Origin
+	record.Origin
 	Speaks
 	// Shards is one more than the highest shard that the range table names.
 	Shards int `json:"shards,omitzero"`
 	// Locks is set from level 2 on.
-	Locks *store.Locks `json:"locks,omitempty"`
+	Locks *record.Locks `json:"locks,omitempty"`
 }
 
 // Conn is either end of a connection to CutPath.

@@ -5,7 +5,7 @@ import (
 	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 // WriteJob is the making of the piece that follows a place in a kept cut.
@@ -13,7 +13,7 @@ type WriteJob struct {
 	Shard cluster.ShardID
 	// Copy names the node's copy of the cut.
 	Copy string
-	From store.Cursor
+	From engine.Cursor
 	// Limit is the bytes of rows past which the piece ends in any case.
 	Limit int64
 	// Link is where the piece goes. Without one, it goes to the command.
@@ -27,6 +27,6 @@ type Written struct {
 	Read  int64
 	Level release.Level
 	// Next is where the next piece begins, unless this is the Last.
-	Next store.Cursor
+	Next engine.Cursor
 	Last bool
 }

@@ -10,7 +10,7 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // An archive that has lost its newest entry gets another with the same number, and other records. So a shard
@@ -25,7 +25,7 @@ type bookmark struct {
 	seal uint32
 }
 
-func bookmarkOf(p store.ReplayPoint) bookmark {
+func bookmarkOf(p record.ReplayPoint) bookmark {
 	return bookmark{p.Entry & math.MaxUint32, uint32(p.Entry >> 32)}
 }
 
@@ -39,7 +39,7 @@ func errRewritten(before int64) error {
 
 // provenWindow is window for entries that go on from those which the shards have replayed. A standby can be
 // opened after any round, so each of its rounds must also end with every value.
-func (r *replay) provenWindow(ctx context.Context, at store.ReplayPoint, limit int64, last uint64) (records format.Period, entries []*format.Entry, err error) {
+func (r *replay) provenWindow(ctx context.Context, at record.ReplayPoint, limit int64, last uint64) (records format.Period, entries []*format.Entry, err error) {
 	var (
 		p     format.Proof
 		known []*format.Entry

@@ -10,7 +10,7 @@ import (
 
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // cessions returns all that the rivals' shards have shown.
@@ -54,7 +54,7 @@ func (c rival) cede(ctx context.Context, to cluster.Promotion, notes io.Writer) 
 			return nil
 		}
 		now := seen
-		if err := c.SwitchShard(ctx, client, shard, store.Switch{Kind: store.NoteCessions, Cessions: cluster.Cessions{{To: to}}}, &now); err != nil {
+		if err := c.SwitchShard(ctx, client, shard, record.Switch{Kind: record.NoteCessions, Cessions: cluster.Cessions{{To: to}}}, &now); err != nil {
 			return err
 		} else if slices.Contains(now.Cessions.Standing(), to) && now.Switches == seen.Switches+1 {
 			return nil

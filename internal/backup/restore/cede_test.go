@@ -15,7 +15,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 const hasCeded = "a standby has been promoted in this cluster's place"
@@ -127,7 +127,7 @@ func TestAllShardsCedeWithOne(t *testing.T) {
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2})
 	s.run("wait")
 	var answer protocol.RestoreAnswer
-	cede := store.Switch{Kind: store.NoteCessions, Cessions: cluster.Cessions{{To: "heir/1"}}}
+	cede := record.Switch{Kind: record.NoteCessions, Cessions: cluster.Cessions{{To: "heir/1"}}}
 	check(t, s.heads().SwitchShard(t.Context(), http.DefaultClient, 0, cede, &answer))
 	eventually(t, "the other shard has ceded", func() bool {
 		status, err := s.Status(t.Context())

@@ -10,7 +10,7 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // A promotion ends its archive by creating the next entry itself. Only one command can create an entry, so
@@ -87,7 +87,7 @@ func (r *replay) proveEnd(ctx context.Context, last *format.Entry, base uint64, 
 	if provedBefore && !slices.ContainsFunc(q.doubts, func(doubt error) bool { return errors.Is(doubt, errLeftBehind) }) {
 		q.doubts = nil
 	}
-	before, ending := r.furthest(), r.highestPhase() == store.Ending || r.count(store.Restored) > 0
+	before, ending := r.furthest(), r.highestPhase() == record.Ending || r.count(record.Restored) > 0
 	if ending && before < last.Through {
 		q.doubts = append(q.doubts, errEndsShort)
 	}

@@ -17,7 +17,7 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // OmitValue adds an entry to an archive whose command has stopped. It has a write without its bytes, in a blur that
@@ -78,7 +78,7 @@ func Unseal(t *testing.T, c *control.Cluster) {
 	at := r.origins[0].Replayed
 	next := at.ReplayPoint
 	next.Entry = bookmarkOf(next).next
-	_, err = r.take(t.Context(), 0, &store.Replay{Backup: r.name, At: at, Next: next})
+	_, err = r.take(t.Context(), 0, &record.Replay{Backup: r.name, At: at, Next: next})
 	succeed(t, err)
 }
 
@@ -87,7 +87,7 @@ func InterruptPromotion(t *testing.T, c *control.Cluster) {
 	r, to, err := beginReplay(t.Context(), c, format.Options{}, nil)
 	succeed(t, err)
 	succeed(t, r.takeUp(t.Context(), to))
-	succeed(t, r.enter(t.Context(), store.Ending))
+	succeed(t, r.enter(t.Context(), record.Ending))
 }
 
 // ReplayWithoutOpening does all of a restore to a time but its last step.

@@ -13,7 +13,7 @@ import (
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // A standby that release 0.6.0 has filled has bookmarks without seals.
@@ -23,7 +23,7 @@ import (
 func (r *replay) endUnsealed(ctx context.Context, shards []cluster.ShardID, from, to int64) (bool, error) {
 	var ended atomic.Bool
 	lead := r.lead()
-	staged := r.staging != nil && from > 0 && to == lead.To && slices.ContainsFunc(r.origins, func(o store.Origin) bool {
+	staged := r.staging != nil && from > 0 && to == lead.To && slices.ContainsFunc(r.origins, func(o record.Origin) bool {
 		return o.Replayed.To == to && bookmarkOf(o.Replayed.ReplayPoint).seal == 0
 	})
 	err := parallel.Do(ctx, len(shards), r.Parallel, func(ctx context.Context, i int) error {

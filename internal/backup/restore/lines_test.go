@@ -14,7 +14,7 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func TestExportAndImport(t *testing.T) {
@@ -86,7 +86,7 @@ func (s *site) sortedExport() string {
 			ID        []byte `json:"id_bytes"`
 		}
 		check(s.t, json.Unmarshal([]byte(text), &line))
-		return bytes.Equal(line.ID, store.StandInBefore([]byte(line.Partition), 1, 0).Key)
+		return bytes.Equal(line.ID, record.StandInBefore([]byte(line.Partition), 1, 0).Key)
 	}), "")
 }
 

@@ -21,7 +21,8 @@ import (
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli"
 	"example.com/catena/internal/cli/launch"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // patience is how long a test waits before it calls the cluster stuck.
@@ -141,7 +142,7 @@ func (s *site) commit(txn *catena.Txn) catena.Result {
 }
 
 // eachRecord visits what a cut holds, and closes it.
-func eachRecord(ctx context.Context, cut *control.Cut, wanted store.Selection, visit func(*store.Row, []byte) error) error {
+func eachRecord(ctx context.Context, cut *control.Cut, wanted engine.Selection, visit func(*record.Row, []byte) error) error {
 	defer cut.Close()
 	for _, part := range cut.Parts {
 		if err := part.Scan(ctx, wanted, func(block []byte) error { return format.Records(block, visit) }); err != nil {
@@ -156,7 +157,7 @@ func (s *site) records() (all []string) {
 	s.t.Helper()
 	heads := s.heads()
 	cut := must(heads.Cut(s.t.Context(), heads.AllShards()))
-	check(s.t, eachRecord(s.t.Context(), cut, store.Selection{}, func(_ *store.Row, encoded []byte) error {
+	check(s.t, eachRecord(s.t.Context(), cut, engine.Selection{}, func(_ *record.Row, encoded []byte) error {
 		all = append(all, string(encoded))
 		return nil
 	}))

@@ -17,7 +17,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // Both partitions begin in shard 0 of 2. Only the first one's range changes hands, and its rows stay behind.
@@ -47,8 +47,8 @@ func (s *site) assign(shard, owner cluster.ShardID, after wire.Version) {
 }
 
 func (s *site) assignAt(head *testcluster.Process, shard, owner cluster.ShardID, after wire.Version) bool {
-	record := must(json.Marshal(store.Assign{HashRange: cluster.HashOf(wanderer).Alone(), Shard: owner, After: after}))
-	_, ok := s.post(head.Address, fmt.Sprint("/admin/faults/assign?shard=", shard), record)
+	rec := must(json.Marshal(record.Assign{HashRange: cluster.HashOf(wanderer).Alone(), Shard: owner, After: after}))
+	_, ok := s.post(head.Address, fmt.Sprint("/admin/faults/assign?shard=", shard), rec)
 	return ok
 }
 

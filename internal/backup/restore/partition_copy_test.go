@@ -12,7 +12,8 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func TestNoCopyIsGivenUpWithItsIDsLeftBehind(t *testing.T) {
@@ -138,8 +139,8 @@ func TestACopyLeavesTheLaterTraceOfAGuest(t *testing.T) {
 	s.commit(catena.NewTxn("guest").Delete("gold"))
 	named := func() (rows []string) {
 		heads := s.heads()
-		check(t, eachRecord(t.Context(), must(heads.Cut(t.Context(), heads.AllShards())), store.Selection{}, func(row *store.Row, _ []byte) error {
-			if row.Kind == store.NamedIDRow && string(row.Partition) == "guest" {
+		check(t, eachRecord(t.Context(), must(heads.Cut(t.Context(), heads.AllShards())), engine.Selection{}, func(row *record.Row, _ []byte) error {
+			if row.Kind == record.NamedIDRow && string(row.Partition) == "guest" {
 				rows = append(rows, string(row.Name)+string(row.Value.Bytes))
 			}
 			return nil

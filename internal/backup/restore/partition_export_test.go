@@ -7,13 +7,13 @@ import (
 	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // PostLockStep makes one attempt.
-func PostLockStep(ctx context.Context, c *control.Cluster, partition string, step *store.LockStep) error {
+func PostLockStep(ctx context.Context, c *control.Cluster, partition string, step *record.LockStep) error {
 	client := c.Network.HTTPClient()
 	defer client.CloseIdleConnections()
 	step.Partition = []byte(partition)
-	return c.Post(ctx, client, c.Owners().Locate(cluster.HashOf(partition)), store.EncodeStep(step, time.Now()), new(protocol.RestoreAnswer))
+	return c.Post(ctx, client, c.Owners().Locate(cluster.HashOf(partition)), record.EncodeStep(step, time.Now()), new(protocol.RestoreAnswer))
 }

@@ -19,7 +19,7 @@ import (
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli"
 	"example.com/catena/internal/cli/launch"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // heldRestore is a command in a cluster of one node, one of whose steps waits in the network.
@@ -32,7 +32,7 @@ type heldRestore struct {
 }
 
 // restoreUpTo returns once the command has sent the first step that is chosen.
-func (s *site) restoreUpTo(chosen func(*store.LockStep) bool, args ...string) *heldRestore {
+func (s *site) restoreUpTo(chosen func(*record.LockStep) bool, args ...string) *heldRestore {
 	s.t.Helper()
 	node, held, passes, answered := s.Nodes()[0].Address, make(chan struct{}), make(chan struct{}), make(chan struct{})
 	front, proxy := httptest.NewUnstartedServer(nil), httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node})
@@ -57,8 +57,8 @@ func (s *site) restoreUpTo(chosen func(*store.LockStep) bool, args ...string) *h
 		if strings.HasSuffix(r.URL.Path, "/restore") && r.ContentLength > 0 {
 			body, _ := io.ReadAll(r.Body) // the node refuses one that is cut short
 			r.Body = io.NopCloser(bytes.NewReader(body))
-			record, _ := store.DecodeStep(body)
-			if step, is := record.(*store.LockStep); is && chosen(step) {
+			rec, _ := record.DecodeStep(body)
+			if step, is := rec.(*record.LockStep); is && chosen(step) {
 				if first.TryLock() {
 					defer close(answered)
 					close(held)
@@ -100,10 +100,10 @@ func (h *heldRestore) failsWith(t *testing.T, want ...string) {
 	}
 }
 
-func takes(step *store.LockStep) bool { return step.Act == store.TakeLock }
-func waits(step *store.LockStep) bool { return step.Act == store.WriteLocked }
-func fills(step *store.LockStep) bool { return len(step.Writes) > 0 }
-func opens(step *store.LockStep) bool { return step.Act == store.OpenRestored }
+func takes(step *record.LockStep) bool { return step.Act == record.TakeLock }
+func waits(step *record.LockStep) bool { return step.Act == record.WriteLocked }
+func fills(step *record.LockStep) bool { return len(step.Writes) > 0 }
+func opens(step *record.LockStep) bool { return step.Act == record.OpenRestored }
 
 func (s *site) isClosed(partition string) bool {
 	_, err := s.client.Get(s.t.Context(), partition, "gold")
@@ -129,7 +129,7 @@ func TestACopyErasesNothing(t *testing.T) {
 	}
 
 	at := s.paid("realm")
-	for _, stage := range []func(*store.LockStep) bool{waits, fills} {
+	for _, stage := range []func(*record.LockStep) bool{waits, fills} {
 		own := s.restoreUpTo(stage, dir, "--partition", "realm", "--at", at)
 		s.refuses("is not empty", "restore", dir, "--partition", "source", "--as", "realm")
 		own.deliver()
@@ -222,7 +222,7 @@ func TestReopenCallsOffALockThatIsOnItsWay(t *testing.T) {
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	seen := s.commit(catena.NewTxn("realm").Add("gold", 1)).Version
 	s.run("reopen", "realm")
-	take := &store.LockStep{Act: store.TakeLock, Seen: wire.Version(seen)}
+	take := &record.LockStep{Act: record.TakeLock, Seen: wire.Version(seen)}
 	if err := restore.PostLockStep(t.Context(), s.heads(), "realm", take); err == nil || s.isClosed("realm") {
 		t.Errorf("the late step gave %v", err)
 	}

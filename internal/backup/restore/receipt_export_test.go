@@ -9,7 +9,7 @@ import (
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func IDOfArchive(t *testing.T, dir string) string {
@@ -36,10 +36,10 @@ func PromoteOneShard(t *testing.T, c *control.Cluster, dir string) {
 	_, err = r.closeArchive(ctx, to)
 	succeed(t, err)
 	succeed(t, r.loadBase(ctx))
-	succeed(t, r.enter(ctx, store.Promoting))
+	succeed(t, r.enter(ctx, record.Promoting))
 	succeed(t, r.replayRest(ctx))
-	succeed(t, r.enter(ctx, store.Ending))
+	succeed(t, r.enter(ctx, record.Ending))
 	succeed(t, r.settle(ctx))
-	_, err = r.take(ctx, 0, &store.FinishReplay{Backup: r.name, At: r.origins[0].Replayed.ReplayPoint})
+	_, err = r.take(ctx, 0, &record.FinishReplay{Backup: r.name, At: r.origins[0].Replayed.ReplayPoint})
 	succeed(t, err)
 }

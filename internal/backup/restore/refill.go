@@ -14,19 +14,19 @@ import (
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // A refill is a restore into the shards that a loss has emptied, while the others have the backup already and have gone on from it.
 
-func (r *restore) stageOf(partition []byte) store.Stage {
+func (r *restore) stageOf(partition []byte) record.Stage {
 	return r.stageOfShard(r.targets.Locate(cluster.HashOfBytes(partition)))
 }
 
 // stageOfShard counts an added one as Restored, since its ranges came from shards that were.
-func (r *restore) stageOfShard(shard cluster.ShardID) store.Stage {
+func (r *restore) stageOfShard(shard cluster.ShardID) record.Stage {
 	if int(shard) >= len(r.origins) {
-		return store.Restored
+		return record.Restored
 	}
 	return r.origins[shard].Stage
 }
@@ -34,7 +34,7 @@ func (r *restore) stageOfShard(shard cluster.ShardID) store.Stage {
 // forgottenDecisions returns the backup's decisions that the shards to be filled need from homes which are open. Those homes
 // may have forgotten them, and would then call the guests' parts off although they have their own.
 func (r *restore) forgottenDecisions(ctx context.Context) ([]*cross.Decision, error) {
-	if r.count(store.Restored) == 0 {
+	if r.count(record.Restored) == 0 {
 		return nil, nil
 	}
 	all, err := r.decisionsInBackup(ctx)
@@ -42,8 +42,8 @@ func (r *restore) forgottenDecisions(ctx context.Context) ([]*cross.Decision, er
 		all, err = r.laterDecisions(ctx, all)
 	}
 	return slices.DeleteFunc(all, func(d *cross.Decision) bool {
-		toBeFilled := func(g cross.Guest) bool { return r.stageOf(g.Partition) <= store.Restoring }
-		return r.stageOf(d.Label.Home()) != store.Restored || !slices.ContainsFunc(d.Guests, toBeFilled)
+		toBeFilled := func(g cross.Guest) bool { return r.stageOf(g.Partition) <= record.Restoring }
+		return r.stageOf(d.Label.Home()) != record.Restored || !slices.ContainsFunc(d.Guests, toBeFilled)
 	}), err
 }
 
@@ -55,8 +55,8 @@ func (r *restore) decisionsInBackup(ctx context.Context) ([]*cross.Decision, err
 				read.Add(piece.Size)
 				continue
 			}
-			err := r.EachRow(ctx, piece, read, func(row *store.Row, _ []byte) error {
-				if row.Kind != store.DecisionRow {
+			err := r.EachRow(ctx, piece, read, func(row *record.Row, _ []byte) error {
+				if row.Kind != record.DecisionRow {
 					return nil
 				}
 				decision, d := new(cross.Decision), wire.NewDecoder(row.Value.Bytes)
@@ -79,7 +79,7 @@ func (r *restore) decisionsInBackup(ctx context.Context) ([]*cross.Decision, err
 // openedAt is the end of the replay in the shards that are open, or zero.
 func (r *restore) openedAt() (before int64) {
 	for _, o := range r.origins {
-		if o.Stage == store.Restored {
+		if o.Stage == record.Restored {
 			before = o.Replayed.From
 		}
 	}
@@ -89,13 +89,13 @@ func (r *restore) openedAt() (before int64) {
 // hasGoneBack reports whether a shard is short of that end, which all had reached before the first was opened.
 func (r *restore) hasGoneBack() bool {
 	end := r.openedAt()
-	return slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Replayed.From < end })
+	return slices.ContainsFunc(r.origins, func(o record.Origin) bool { return o.Replayed.From < end })
 }
 
 // rejoin is for shards that have the backup, and are closed while others are open. A recovery may have taken them
 // back to before their opening, so they need all that a refill gives beside rows.
 func (r *replay) rejoin(ctx context.Context) error {
-	if r.count(store.Restored) == 0 {
+	if r.count(record.Restored) == 0 {
 		return nil
 	}
 	// A standby outlives its backup, and any other leads to the same decisions.
@@ -129,9 +129,9 @@ func (r *replay) replayDecisions(ctx context.Context, first []*cross.Decision) (
 	}
 	choose := func(e *format.Entry) ([]format.Section, error) { return needed.SectionsOf(e), nil }
 	err = r.archive.Walk(ctx, r.base.Number, end.Number, choose, func(content []byte) error {
-		return format.EachRecord(content, func(record *changes.Record) error {
-			switch c := record.Changes; {
-			case len(c) == 0 || c[0].Space != store.DecisionSpace || !needed.Has(record):
+		return format.EachRecord(content, func(rec *changes.Record) error {
+			switch c := rec.Changes; {
+			case len(c) == 0 || c[0].Space != record.DecisionSpace || !needed.Has(rec):
 			case c[0].Value.Kind != wire.Missing:
 				return table.LoadDecision(c[0].Value.Bytes)
 			default:
@@ -148,7 +148,7 @@ func (r *restore) redecide(ctx context.Context, decisions []*cross.Decision) err
 	decisions = r.rehome(decisions)
 	return parallel.Do(ctx, len(decisions), retry.ShardsAtOnce, func(ctx context.Context, i int) error {
 		home := r.targets.Locate(cluster.HashOfBytes(decisions[i].Label.Home()))
-		_, err := r.take(ctx, home, &store.Redecide{Decision: decisions[i].Append(nil)})
+		_, err := r.take(ctx, home, &record.Redecide{Decision: decisions[i].Append(nil)})
 		return err
 	})
 }
@@ -162,7 +162,7 @@ func (r *restore) rehome(decisions []*cross.Decision) (all []*cross.Decision) {
 			continue
 		}
 		for _, g := range d.Guests {
-			if r.stageOf(g.Partition) != store.Restored {
+			if r.stageOf(g.Partition) != record.Restored {
 				all = append(all, &cross.Decision{Label: d.Label.At(g.Partition), Guests: []cross.Guest{g}})
 			}
 		}

@@ -12,7 +12,7 @@ import (
 	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/cross"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // PendingIn returns the holds and decisions of a backup.
@@ -24,11 +24,11 @@ func PendingIn(ctx context.Context, o format.Options) (*cross.Table, error) {
 	table := new(cross.Table)
 	for i := range r.Manifest.Shards {
 		for _, piece := range r.Manifest.PiecesOf(cluster.ShardID(i)) {
-			err = errors.Join(err, r.EachRow(ctx, piece, new(atomic.Int64), func(row *store.Row, _ []byte) error {
+			err = errors.Join(err, r.EachRow(ctx, piece, new(atomic.Int64), func(row *record.Row, _ []byte) error {
 				switch row.Kind {
-				case store.HoldRow:
+				case record.HoldRow:
 					return table.LoadHold(row.Value.Bytes)
-				case store.DecisionRow:
+				case record.DecisionRow:
 					return table.LoadDecision(row.Value.Bytes)
 				}
 				return nil

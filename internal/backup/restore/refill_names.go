@@ -13,7 +13,7 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // A shard resumes a restore by its counts of rows and records, which hold only for one full backup and one set of ranges.
@@ -41,7 +41,7 @@ func (v variant) in(name string) string {
 }
 
 // splitName returns the name of a shard's restore, and its variant.
-func splitName(o store.Origin) (name string, v variant) {
+func splitName(o record.Origin) (name string, v variant) {
 	name, rest, found := strings.Cut(o.Backup, variantMark)
 	if _, err := fmt.Sscanf(rest, variantFormat, &v.base, &v.ranges); found && err != nil {
 		return o.Backup, variant{}
@@ -72,9 +72,9 @@ func (r *restore) nameShards() error {
 		shard := cluster.ShardID(i)
 		ranges := digestOfRanges(r.targets, shard)
 		switch _, begun := splitName(o); {
-		case o.Stage == store.Empty && (r.laterBase != 0 || ranges != digestOfRanges(r.founders(), shard)):
+		case o.Stage == record.Empty && (r.laterBase != 0 || ranges != digestOfRanges(r.founders(), shard)):
 			r.names[shard] = variant{r.laterBase, ranges}.in(r.name)
-		case o.Stage != store.Restoring || begun == (variant{}):
+		case o.Stage != record.Restoring || begun == (variant{}):
 		case begun.ranges != ranges:
 			return fmt.Errorf("another loss has changed the ranges of shard %d since its refill began, so that cannot go on; restore into a new cluster", shard)
 		default:
@@ -96,7 +96,7 @@ func (r *replay) chooseBase(ctx context.Context) error {
 	for _, o := range r.origins {
 		if _, v := splitName(o); o.Replayed.From > 0 {
 			times = append(times, o.Replayed.From)
-		} else if o.Stage == store.Restoring {
+		} else if o.Stage == record.Restoring {
 			begun = append(begun, v.base)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // An emptied shard has lost its table of ranges, and only the other shards' tables say what it owned. A refill gives it the rows
@@ -32,18 +32,18 @@ func (r *restore) probe(ctx context.Context, shard cluster.ShardID, path string)
 // Most of those are bystanders, which count as a copy of an open founder. The others were emptied while they had ranges.
 func (r *restore) includeAdded(ctx context.Context) error {
 	founders, hinted := r.Settings.Shards, r.Owners()
-	open := slices.IndexFunc(r.origins, func(o store.Origin) bool { return o.Stage == store.Restored })
+	open := slices.IndexFunc(r.origins, func(o record.Origin) bool { return o.Stage == record.Restored })
 	if open < 0 {
 		return nil
 	}
 	name, _ := splitName(r.origins[open])
-	r.origins, r.bystanders = append(r.origins[:founders], make([]store.Origin, len(r.due)-founders)...), make([]bool, len(r.due))
+	r.origins, r.bystanders = append(r.origins[:founders], make([]record.Origin, len(r.due)-founders)...), make([]bool, len(r.due))
 	return parallel.Do(ctx, len(r.due)-founders, retry.ShardsAtOnce, func(ctx context.Context, i int) error {
 		shard := cluster.ShardID(founders + i)
 		// One without ranges need not be up.
 		if len(hinted.RangesOf(shard, cluster.AllHashes)) > 0 {
 			answer, err := r.probe(ctx, shard, protocol.RestorePath)
-			if begun, _ := splitName(answer.Origin); err != nil || answer.Stage == store.Empty || answer.Stage == store.Restoring && begun == name {
+			if begun, _ := splitName(answer.Origin); err != nil || answer.Stage == record.Empty || answer.Stage == record.Restoring && begun == name {
 				r.origins[shard] = answer.Origin
 				return err
 			}
@@ -59,7 +59,7 @@ func (r *restore) isBystander(shard cluster.ShardID) bool {
 
 // isAmidFirst reports whether a shard is amid a restore that is not a variant, so that its counts are of its founding range.
 func (r *restore) isAmidFirst(shard cluster.ShardID) bool {
-	if r.stageOfShard(shard) != store.Restoring {
+	if r.stageOfShard(shard) != record.Restoring {
 		return false
 	}
 	_, begun := splitName(r.origins[shard])
@@ -70,7 +70,7 @@ func (r *restore) isAmidFirst(shard cluster.ShardID) bool {
 func (r *restore) route(ctx context.Context) error {
 	closed := make([]bool, len(r.due))
 	for i := range closed {
-		closed[i] = r.stageOfShard(cluster.ShardID(i)) != store.Restored
+		closed[i] = r.stageOfShard(cluster.ShardID(i)) != record.Restored
 	}
 	tables, err := r.rangeTables(ctx, closed)
 	if err != nil {

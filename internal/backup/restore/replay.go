@@ -14,8 +14,8 @@ import (
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // A replay goes in rounds. Each brings some shards from one time to a later one, at which the archive has a whole state.
@@ -33,7 +33,7 @@ type replay struct {
 	// loaded says that this run has seen to the backup's rows, and so knows how many are due.
 	loaded bool
 	// phase is what the shards must have.
-	phase store.Phase
+	phase record.Phase
 	// acceptLoss is the operator's word that a standby may open without all writes.
 	acceptLoss bool
 	// staging has each shard's partition for that, in a standby.
@@ -68,20 +68,20 @@ func (r *replay) advance(ctx context.Context, before int64, last uint64) error {
 }
 
 // pointOf returns where a shard's next or unfinished round begins. Its Entry is a plain number.
-func (r *replay) pointOf(shard int) store.ReplayPoint {
+func (r *replay) pointOf(shard int) record.ReplayPoint {
 	p := r.origins[shard].Replayed.ReplayPoint
 	p.Entry, p.Count = max(bookmarkOf(p).next, r.base.Number+1), 0
 	return p
 }
 
 // laggards returns the shards that are furthest back, and the time to which they should come next at most.
-func (r *replay) laggards(before int64) (shards []cluster.ShardID, point store.ReplayPoint, limit int64, _ error) {
+func (r *replay) laggards(before int64) (shards []cluster.ShardID, point record.ReplayPoint, limit int64, _ error) {
 	for i, o := range r.origins {
 		p := r.pointOf(i)
 		switch {
-		case o.Stage != store.Empty && o.Replayed.Phase != r.phase:
+		case o.Stage != record.Empty && o.Replayed.Phase != r.phase:
 			return nil, point, 0, errPromoted
-		case o.Stage == store.Empty || o.Replayed.To == 0 && !r.loaded || p.From == 0 && r.base.Manifest == nil:
+		case o.Stage == record.Empty || o.Replayed.To == 0 && !r.loaded || p.From == 0 && r.base.Manifest == nil:
 			return nil, point, 0, load.ErrLostRecords(cluster.ShardID(i))
 		case p.From >= before:
 		case shards == nil || p.From < point.From:
@@ -107,7 +107,7 @@ func (r *replay) laggards(before int64) (shards []cluster.ShardID, point store.R
 }
 
 // window returns a round's end, and the entries that have its records.
-func (r *replay) window(ctx context.Context, chain *format.Proof, p store.ReplayPoint, limit int64, last uint64) (to int64, entries []*format.Entry, _ error) {
+func (r *replay) window(ctx context.Context, chain *format.Proof, p record.ReplayPoint, limit int64, last uint64) (to int64, entries []*format.Entry, _ error) {
 	least := p.From + 1
 	if p.To > p.From {
 		least = limit
@@ -191,7 +191,7 @@ func (r *replay) round(ctx context.Context, before int64, last uint64) (done boo
 		amid.seal = after.seal
 	}
 	p.To, p.Entry = to, amid.stored()
-	end := store.ReplayPoint{From: to, To: to, Entry: after.stored()}
+	end := record.ReplayPoint{From: to, To: to, Entry: after.stored()}
 	// As in Expiry.edge, the command's clock keeps shard times that were all ahead from spoiling the restore.
 	edge := ids.Millis(max(min(to-1, time.Now().UnixMilli())-newest.Window.Milliseconds(), 0))
 	pass := func(stages bool) error {
@@ -227,10 +227,10 @@ func (r *replay) targetsIn(hashes cluster.HashRange) (shards []cluster.ShardID) 
 	}
 }
 
-func (r *replay) newJob(shard cluster.ShardID, round store.ReplayPoint) *load.ReplayJob {
+func (r *replay) newJob(shard cluster.ShardID, round record.ReplayPoint) *load.ReplayJob {
 	j := &load.ReplayJob{
 		Shard: shard, Founders: r.Settings.Shards, Moved: r.targets.Moved, Round: round,
-		Step: store.Replay{Backup: r.nameIn(shard), At: r.origins[shard].Replayed, Rows: r.due[shard].Load()},
+		Step: record.Replay{Backup: r.nameIn(shard), At: r.origins[shard].Replayed, Rows: r.due[shard].Load()},
 	}
 	if int(shard) < len(r.staging) {
 		j.Staging = r.staging[shard]
@@ -238,7 +238,7 @@ func (r *replay) newJob(shard cluster.ShardID, round store.ReplayPoint) *load.Re
 	return j
 }
 
-func (r *replay) replayInto(ctx context.Context, sections []format.Section, end store.ReplayPoint, j *load.ReplayJob) error {
+func (r *replay) replayInto(ctx context.Context, sections []format.Section, end record.ReplayPoint, j *load.ReplayJob) error {
 	for j.End == nil {
 		j.Sections, j.Links = nil, nil
 		for ; len(sections) > 0 && len(j.Sections) < sectionsInJob && j.Size() < protocol.MostPieceLimit; sections = sections[1:] {

@@ -23,7 +23,7 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // restore is one run of a restore.
@@ -36,7 +36,7 @@ type restore struct {
 	flight  *load.Flight
 	targets cluster.Owners
 	// origins has each founder's, as of the last step that all took. In a refill the added shards follow: see includeAdded.
-	origins    []store.Origin
+	origins    []record.Origin
 	bystanders []bool
 	// names has the shards that know the restore by a variant, and laterBase is the full backup that takes the place of a pruned one, or zero.
 	names     map[cluster.ShardID]string
@@ -72,8 +72,8 @@ func Restore(ctx context.Context, c *control.Cluster, o format.Options) (*format
 	}
 	if err = r.fill(ctx, begin); err == nil {
 		// The shard itself counts its records, at the entry that opens it.
-		err = r.finish(ctx, func(shard cluster.ShardID) store.Record {
-			return &store.FinishRestore{Backup: r.nameIn(shard), Rows: r.due[shard].Load()}
+		err = r.finish(ctx, func(shard cluster.ShardID) record.Record {
+			return &record.FinishRestore{Backup: r.nameIn(shard), Rows: r.due[shard].Load()}
 		})
 	}
 	return r.Manifest, unfinished(err)
@@ -88,9 +88,9 @@ func (r *restore) survey(ctx context.Context) error {
 	}
 	resharded := len(r.due) != r.targets.Founders || len(r.targets.Moved) > 0
 	switch {
-	case resharded && (errors.As(err, new(takenError)) || err == nil && r.count(store.Empty) == len(r.origins)):
+	case resharded && (errors.As(err, new(takenError)) || err == nil && r.count(record.Empty) == len(r.origins)):
 		return errors.New("the cluster has been resharded; a restore needs a new one, so start that with the shards that you want, or reshard it afterwards")
-	case err == nil && r.count(store.Restored) == len(r.origins):
+	case err == nil && r.count(record.Restored) == len(r.origins):
 		return errors.New("the cluster is not empty: the restore of this backup into it has finished")
 	case err != nil:
 		return err
@@ -105,12 +105,12 @@ func newRestore(c *control.Cluster, from *control.Reading) *restore {
 	}
 	return &restore{
 		Cluster: c, Reading: from, http: c.Network.HTTPClient(), flight: load.NewFlight(),
-		targets: status.Owners(), origins: make([]store.Origin, c.Settings.Shards), due: make([]atomic.Uint64, len(status.Shards)),
+		targets: status.Owners(), origins: make([]record.Origin, c.Settings.Shards), due: make([]atomic.Uint64, len(status.Shards)),
 	}
 }
 
 // prepare checks the backup, and returns the first step.
-func (r *restore) prepare(ctx context.Context) (*store.BeginRestore, error) {
+func (r *restore) prepare(ctx context.Context) (*record.BeginRestore, error) {
 	begin, err := firstStep(r.Manifest, r.Settings.IDWindow)
 	if err != nil {
 		return nil, err
@@ -131,11 +131,11 @@ func unfinished(err error) error {
 	return fmt.Errorf("%w\nThe restore is not finished. Run the same command again, and it carries on from here", err)
 }
 
-func (r *restore) fill(ctx context.Context, begin *store.BeginRestore) error {
-	if r.count(store.Restoring) > 0 {
+func (r *restore) fill(ctx context.Context, begin *record.BeginRestore) error {
+	if r.count(record.Restoring) > 0 {
 		fmt.Fprintln(r.Progress, "carrying on with an unfinished restore of this backup")
 	}
-	if done := r.count(store.Restored); done > 0 {
+	if done := r.count(record.Restored); done > 0 {
 		fmt.Fprintf(r.Progress, "%d of %d shards have this backup already, and keep all that was written to them since\n", done, len(r.origins))
 	}
 	decisions, err := r.forgottenDecisions(ctx)
@@ -159,7 +159,7 @@ func (r *restore) fill(ctx context.Context, begin *store.BeginRestore) error {
 
 // takesRows reports whether a shard may lack rows of the backup. One that has replayed a change takes none, which would be older.
 func (r *restore) takesRows(shard cluster.ShardID) bool {
-	return r.stageOfShard(shard) != store.Restored && r.origins[shard].Replayed.To == 0
+	return r.stageOfShard(shard) != record.Restored && r.origins[shard].Replayed.To == 0
 }
 
 // isLoaded reports whether earlier runs have loaded all of one of the backup's shards, which then need not be read.
@@ -224,10 +224,10 @@ func (r *restore) keepFrozen(ctx context.Context) error {
 	fmt.Fprintln(r.Progress, "the cluster is frozen, and what is restored will take no writes until `catena thaw`")
 	return parallel.Do(ctx, len(r.origins), retry.ShardsAtOnce, func(ctx context.Context, i int) error {
 		before := r.origins[i]
-		if before.Frozen || before.Stage == store.Restored {
+		if before.Frozen || before.Stage == record.Restored {
 			return nil
 		}
-		after, err := r.take(ctx, cluster.ShardID(i), &store.Switch{Kind: store.Freeze, After: before.Switches})
+		after, err := r.take(ctx, cluster.ShardID(i), &record.Switch{Kind: record.Freeze, After: before.Switches})
 		if err == nil && !after.Frozen {
 			err = fmt.Errorf("shard %d: another freeze or thaw is under way", i)
 		}
@@ -236,7 +236,7 @@ func (r *restore) keepFrozen(ctx context.Context) error {
 }
 
 // finish has each shard take the step that opens it.
-func (r *restore) finish(ctx context.Context, step func(cluster.ShardID) store.Record) error {
+func (r *restore) finish(ctx context.Context, step func(cluster.ShardID) record.Record) error {
 	if err := r.orderClaims(ctx); err != nil {
 		return err
 	}
@@ -248,7 +248,7 @@ func (r *restore) finish(ctx context.Context, step func(cluster.ShardID) store.R
 		// A recovery may have taken a shard back while the others finished.
 		err = r.everywhere(ctx, nil)
 	}
-	if i := slices.IndexFunc(r.origins, func(o store.Origin) bool { return o.Stage != store.Restored }); err == nil && i >= 0 {
+	if i := slices.IndexFunc(r.origins, func(o record.Origin) bool { return o.Stage != record.Restored }); err == nil && i >= 0 {
 		return load.ErrLostRecords(cluster.ShardID(i))
 	}
 	if err == nil {
@@ -257,7 +257,7 @@ func (r *restore) finish(ctx context.Context, step func(cluster.ShardID) store.R
 	return cmp.Or(err, r.errLeftOut())
 }
 
-func (r *restore) count(stage store.Stage) (shards int) {
+func (r *restore) count(stage record.Stage) (shards int) {
 	for _, o := range r.origins {
 		if o.Stage == stage {
 			shards++
@@ -268,8 +268,8 @@ func (r *restore) count(stage store.Stage) (shards int) {
 
 // firstStep starts the versions above those that the old cluster has issued since the backup, through hundreds of forced
 // recoveries or thousands of restarts. The random part keeps two restores of one backup apart. Neither needs a clock.
-func firstStep(m *format.Manifest, window time.Duration) (*store.BeginRestore, error) {
-	step := m.Carried().Join(store.Carried{Edge: m.Expiry.Edge(window, time.Now())}).BeginRestore()
+func firstStep(m *format.Manifest, window time.Duration) (*record.BeginRestore, error) {
+	step := m.Carried().Join(record.Carried{Edge: m.Expiry.Edge(window, time.Now())}).BeginRestore()
 	if step.Version > math.MaxInt64-cluster.VersionGap*cluster.VersionShare {
 		return nil, fmt.Errorf("the backup's versions reach %d, which leaves no room for another restore; use export and import", step.Version)
 	}
@@ -278,7 +278,7 @@ func firstStep(m *format.Manifest, window time.Duration) (*store.BeginRestore, e
 }
 
 // everywhere has each shard take a step, or none if it is nil, and notes their origins.
-func (r *restore) everywhere(ctx context.Context, step store.Record) error {
+func (r *restore) everywhere(ctx context.Context, step record.Record) error {
 	return parallel.Do(ctx, len(r.origins), retry.ShardsAtOnce, func(ctx context.Context, i int) (err error) {
 		r.origins[i], err = r.take(ctx, cluster.ShardID(i), step)
 		return err
@@ -289,48 +289,48 @@ func (r *restore) everywhere(ctx context.Context, step store.Record) error {
 type takenError struct{ error }
 
 // take is a stepper. It has had patience before it fails.
-func (r *restore) take(ctx context.Context, shard cluster.ShardID, step store.Record) (store.Origin, error) {
+func (r *restore) take(ctx context.Context, shard cluster.ShardID, step record.Record) (record.Origin, error) {
 	switch shared := step.(type) {
-	case *store.Redecide:
+	case *record.Redecide:
 		// Its home is open, and may be any shard.
 		_, err := r.send(ctx, shard, step)
-		return store.Origin{}, err
-	case *store.BeginRestore:
+		return record.Origin{}, err
+	case *record.BeginRestore:
 		own := *shared
 		own.Backup, step = r.nameIn(shard), &own
-	case *store.StopReplay:
-		step = &store.StopReplay{Backup: r.nameIn(shard), Phase: shared.Phase}
+	case *record.StopReplay:
+		step = &record.StopReplay{Backup: r.nameIn(shard), Phase: shared.Phase}
 	}
 	if r.isBystander(shard) {
 		return r.origins[shard], nil
 	}
 	origin, err := r.send(ctx, shard, step)
 	switch name, _ := splitName(origin); {
-	case err != nil || origin.Stage == store.Empty:
+	case err != nil || origin.Stage == record.Empty:
 		return origin, err
-	case name == r.name && step != nil && origin.Stage == store.Restoring && origin.Backup != r.nameIn(shard):
+	case name == r.name && step != nil && origin.Stage == record.Restoring && origin.Backup != r.nameIn(shard):
 		return origin, retry.Final(fmt.Errorf("another command has begun to fill shard %d in another way", shard))
 	case name == r.name:
 		return origin, nil
 	}
 	holds := "has been written to"
-	if origin.Stage == store.Restoring {
+	if origin.Stage == record.Restoring {
 		holds = "holds an unfinished restore of another backup"
 	}
 	return origin, retry.Final(takenError{fmt.Errorf("the cluster is not empty: shard %d %s; a restore needs a new cluster that no client has written to", shard, holds)})
 }
 
 // send commits a step, and returns the shard's origin after it.
-func (r *restore) send(ctx context.Context, shard cluster.ShardID, step store.Record) (store.Origin, error) {
-	payload := store.EncodeStep(step, time.Now())
+func (r *restore) send(ctx context.Context, shard cluster.ShardID, step record.Record) (record.Origin, error) {
+	payload := record.EncodeStep(step, time.Now())
 	var answer protocol.RestoreAnswer
 	post := func() error { return r.Post(ctx, r.http, shard, payload, &answer) }
 	attempt := post
-	if _, loads := step.(*store.LoadRows); loads {
+	if _, loads := step.(*record.LoadRows); loads {
 		attempt = func() error { return r.flight.Run(len(payload), post) }
 	}
 	if err := r.Persist(ctx, attempt); err != nil {
-		return store.Origin{}, retry.OutOfPatience(fmt.Errorf("shard %d: %w", shard, err))
+		return record.Origin{}, retry.OutOfPatience(fmt.Errorf("shard %d: %w", shard, err))
 	}
 	origin := answer.Origin
 	if r.Manifest != nil && answer.Newest() < min(r.Manifest.Format, format.BlockFormat) {

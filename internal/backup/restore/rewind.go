@@ -16,7 +16,7 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/progress"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // aim is what a restore from an archive is for. Its shards keep it as the restore's name.
@@ -95,7 +95,7 @@ func (r *replay) takeUp(ctx context.Context, to aim) error {
 // loadBase loads a full backup into the shards that may lack some of it.
 func (r *replay) loadBase(ctx context.Context) error {
 	// A standby outlives its backup.
-	if !slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Replayed.From == 0 }) {
+	if !slices.ContainsFunc(r.origins, func(o record.Origin) bool { return o.Replayed.From == 0 }) {
 		return r.rejoin(ctx)
 	}
 	if err := r.chooseBase(ctx); err != nil {
@@ -109,7 +109,7 @@ func (r *replay) loadBase(ctx context.Context) error {
 		return err
 	}
 	r.Target, r.Manifest, r.base.Manifest = from.Target, from.Manifest, from.Manifest
-	if r.loaded = slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Replayed.To == 0 }); !r.loaded {
+	if r.loaded = slices.ContainsFunc(r.origins, func(o record.Origin) bool { return o.Replayed.To == 0 }); !r.loaded {
 		return r.rejoin(ctx)
 	}
 	begin, err := r.prepare(ctx)
@@ -133,8 +133,8 @@ func (r *replay) advanceVisibly(ctx context.Context, before int64, last uint64) 
 
 // open ends the restore at the point that the shards have.
 func (r *replay) open(ctx context.Context) error {
-	return r.finish(ctx, func(shard cluster.ShardID) store.Record {
-		return &store.FinishReplay{Backup: r.nameIn(shard), At: r.origins[shard].Replayed.ReplayPoint}
+	return r.finish(ctx, func(shard cluster.ShardID) record.Record {
+		return &record.FinishReplay{Backup: r.nameIn(shard), At: r.origins[shard].Replayed.ReplayPoint}
 	})
 }
 
@@ -150,7 +150,7 @@ func RestoreAt(ctx context.Context, c *control.Cluster, a *format.Archive, at ti
 		b   format.Base
 		end *format.Entry
 	)
-	begun := r.count(store.Restoring) > 0
+	begun := r.count(record.Restoring) > 0
 	switch before := format.BoundAt(at); {
 	case to.archive != "" && to.before == 0 && begun:
 		return "", errors.New("the cluster is a standby of this archive; `catena promote` opens it")

@@ -16,7 +16,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/seeds"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 var (
@@ -142,7 +142,7 @@ func checkHasAll(ctx context.Context, a *format.Archive, c *control.Cluster, las
 	beyond := format.Period{From: last.Through, Before: changes.Now}
 	check := func(content []byte) error {
 		return format.EachRecord(content, func(r *changes.Record) error {
-			editsID := slices.ContainsFunc(r.Changes, func(c changes.Change) bool { return c.Space == store.NamedIDSpace })
+			editsID := slices.ContainsFunc(r.Changes, func(c changes.Change) bool { return c.Space == record.NamedIDSpace })
 			if beyond.Has(r) && (len(r.Verdict) > 0 || r.Cause == changes.Restored || editsID) {
 				return errLeftBehind
 			}

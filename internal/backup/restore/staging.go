@@ -12,12 +12,13 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // lead is the point of a shard that has begun the latest round, and furthest that round's end.
-func (r *replay) lead() store.ReplayPoint {
-	return slices.MaxFunc(r.origins, func(a, b store.Origin) int { return cmp.Compare(a.Replayed.To, b.Replayed.To) }).Replayed.ReplayPoint
+func (r *replay) lead() record.ReplayPoint {
+	return slices.MaxFunc(r.origins, func(a, b record.Origin) int { return cmp.Compare(a.Replayed.To, b.Replayed.To) }).Replayed.ReplayPoint
 }
 
 func (r *replay) furthest() int64 { return r.lead().To }
@@ -41,18 +42,18 @@ func (r *replay) settle(ctx context.Context) error {
 	})
 }
 
-func (r *replay) replayStaged(ctx context.Context, shard cluster.ShardID, lead store.ReplayPoint) error {
+func (r *replay) replayStaged(ctx context.Context, shard cluster.ShardID, lead record.ReplayPoint) error {
 	cut, err := r.Cut(ctx, []cluster.ShardID{shard})
 	if err != nil {
 		return err
 	}
 	defer cut.Close()
 	at, to := r.origins[shard].Replayed, lead.To
-	round := store.ReplayPoint{From: at.From, To: to, Entry: bookmark{bookmarkOf(at.ReplayPoint).next, bookmarkOf(lead).seal}.stored()}
+	round := record.ReplayPoint{From: at.From, To: to, Entry: bookmark{bookmarkOf(at.ReplayPoint).next, bookmarkOf(lead).seal}.stored()}
 	b := &load.ReplayBatch{ReplayJob: r.newJob(shard, round)}
 	b.Pending = b.Step
 	var run []byte
-	take := func(row *store.Row, _ []byte) error {
+	take := func(row *record.Row, _ []byte) error {
 		var k load.StagedKey
 		if _, err := binary.Decode(row.Name, binary.BigEndian, &k); err != nil || k.From != at.From || k.To != to || b.End != nil {
 			return err
@@ -67,11 +68,11 @@ func (r *replay) replayStaged(ctx context.Context, shard cluster.ShardID, lead s
 		if run = run[:0]; err != nil {
 			return retry.Final(err)
 		} else if k.First == k.Last {
-			b.Pending.Edge, b.End = k.Edge, &store.ReplayPoint{From: to, To: to, Entry: round.Entry}
+			b.Pending.Edge, b.End = k.Edge, &record.ReplayPoint{From: to, To: to, Entry: round.Entry}
 		}
 		return b.Finish(ctx, r.take)
 	}
-	err = cut.Parts[0].Scan(ctx, store.Selection{KeysOnly: true, Partition: b.Staging}, func(block []byte) error { return format.Records(block, take) })
+	err = cut.Parts[0].Scan(ctx, engine.Selection{KeysOnly: true, Partition: b.Staging}, func(block []byte) error { return format.Records(block, take) })
 	if r.origins[shard].Replayed = b.Pending.At; err == nil && b.End == nil {
 		return load.ErrNotStaged
 	}

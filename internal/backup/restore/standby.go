@@ -17,7 +17,7 @@ import (
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // StandBy fills an empty cluster and keeps it up to date, until ctx ends or it is promoted. It waits out any failure that may pass.
@@ -122,7 +122,7 @@ func promoteBy(ctx context.Context, c *control.Cluster, o format.Options, a *for
 			return "", errors.New("the cluster is not a standby")
 		case !isStandby:
 			return "", fmt.Errorf("the cluster is not a standby of %v; `catena restore --follow` makes a new cluster one", a.Target)
-		case slices.ContainsFunc(r.origins, func(o store.Origin) bool { return o.Cessions.Ceded() }):
+		case slices.ContainsFunc(r.origins, func(o record.Origin) bool { return o.Cessions.Ceded() }):
 			return "", errors.New("another standby has been promoted in this one's place; if this one is to go on, stop the other for good, and run `catena thaw --take-back`")
 		case r.isOpen():
 			fmt.Fprintln(o.Progress, "the standby is open already, and keeps all that was written to it since")
@@ -139,7 +139,7 @@ func promoteBy(ctx context.Context, c *control.Cluster, o format.Options, a *for
 	}
 }
 
-func (r *replay) isOpen() bool { return r.count(store.Restored) == len(r.origins) }
+func (r *replay) isOpen() bool { return r.count(record.Restored) == len(r.origins) }
 
 // vouchForOpen holds an open standby to the rule of all promotions, since a drill may have opened it.
 func (r *replay) vouchForOpen(ctx context.Context, to aim) error {
@@ -156,7 +156,7 @@ func (r *replay) vouchForOpen(ctx context.Context, to aim) error {
 
 // proveHalfOpen lets the operator's word overrule every refusal, which would only leave the other shards closed.
 func (r *replay) proveHalfOpen(ctx context.Context, to aim) (proved int64, err error) {
-	fmt.Fprintf(r.Progress, "%d of the standby's %d shards are open already\n", r.count(store.Restored), len(r.origins))
+	fmt.Fprintf(r.Progress, "%d of the standby's %d shards are open already\n", r.count(record.Restored), len(r.origins))
 	if proved, err = r.proveAgain(ctx, to); err == nil || errors.Is(err, errUnproved) || ctx.Err() != nil {
 		return proved, err
 	}
@@ -164,8 +164,8 @@ func (r *replay) proveHalfOpen(ctx context.Context, to aim) (proved int64, err e
 }
 
 func (r *replay) hasOvertaken(last *replay) bool {
-	return last.phase > store.Following &&
-		!slices.EqualFunc(r.origins, last.origins, func(a, b store.Origin) bool { return a.Stage == b.Stage && a.Replayed == b.Replayed })
+	return last.phase > record.Following &&
+		!slices.EqualFunc(r.origins, last.origins, func(a, b record.Origin) bool { return a.Stage == b.Stage && a.Replayed == b.Replayed })
 }
 
 func (r *replay) promoteAtEnd(ctx context.Context, to aim) error {
@@ -175,7 +175,7 @@ func (r *replay) promoteAtEnd(ctx context.Context, to aim) error {
 		return err
 	}
 	prove := r.closeArchive
-	if r.count(store.Restored) > 0 {
+	if r.count(record.Restored) > 0 {
 		prove = r.proveHalfOpen
 	}
 	proved, err := prove(ctx, to)
@@ -188,7 +188,7 @@ func (r *replay) promoteAtEnd(ctx context.Context, to aim) error {
 	} else if err := r.loadBase(ctx); err != nil {
 		return err
 	}
-	if err := r.enter(ctx, store.Promoting); err != nil {
+	if err := r.enter(ctx, record.Promoting); err != nil {
 		return unfinished(err)
 	}
 	if err := r.replayRest(ctx); err != nil && r.settle(ctx) == nil {
@@ -212,7 +212,7 @@ func (r *replay) promoteAsItIs(ctx context.Context, to aim) error {
 	if err := r.takeUp(ctx, to); err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(r.origins, func(o store.Origin) bool { return o.Replayed.From == 0 }); i >= 0 {
+	if i := slices.IndexFunc(r.origins, func(o record.Origin) bool { return o.Replayed.From == 0 }); i >= 0 {
 		return fmt.Errorf("the standby has no whole state yet: shard %d lacks some of the full backup, or the first changes after it", i)
 	}
 	if r.hasGoneBack() {
@@ -223,7 +223,7 @@ func (r *replay) promoteAsItIs(ctx context.Context, to aim) error {
 	return r.promote(ctx)
 }
 
-func (r *replay) highestPhase() (phase store.Phase) {
+func (r *replay) highestPhase() (phase record.Phase) {
 	for _, o := range r.origins {
 		phase = max(phase, o.Replayed.Phase)
 	}
@@ -231,9 +231,9 @@ func (r *replay) highestPhase() (phase store.Phase) {
 }
 
 // enter shuts out the commands that are in an earlier phase.
-func (r *replay) enter(ctx context.Context, phase store.Phase) error {
+func (r *replay) enter(ctx context.Context, phase record.Phase) error {
 	r.phase = max(phase, r.highestPhase())
-	return r.everywhere(ctx, &store.StopReplay{Backup: r.name, Phase: r.phase})
+	return r.everywhere(ctx, &record.StopReplay{Backup: r.name, Phase: r.phase})
 }
 
 // replayRest goes to the end of the archive, or else as close to its first damage as it can.
@@ -241,7 +241,7 @@ func (r *replay) replayRest(ctx context.Context) error {
 	end, gap, lost := r.reachable(ctx)
 	if end == nil {
 		return lost
-	} else if r.phase == store.Ending {
+	} else if r.phase == record.Ending {
 		return r.advance(ctx, r.furthest(), end.Number)
 	}
 	r.archive.NoteGap(end, gap)
@@ -255,7 +255,7 @@ func (r *replay) replayRest(ctx context.Context) error {
 
 // promote ends at the furthest round, which is the same for every command once no round can begin.
 func (r *replay) promote(ctx context.Context) error {
-	err := r.enter(ctx, store.Ending)
+	err := r.enter(ctx, record.Ending)
 	if err == nil {
 		err = r.settle(ctx)
 	}

@@ -22,7 +22,8 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // loseShard empties the disk of a shard with one replica, and accepts that.
@@ -155,7 +156,7 @@ func TestAHeadHandsOverNoShardThatLacksItsRestore(t *testing.T) {
 	testcluster.Parallel(t)
 	heads := start(t, launch.Settings{Nodes: 3, Shards: 1, AwaitRestore: true}).heads()
 	cut := must(heads.Cut(t.Context(), heads.AllShards()))
-	err := eachRecord(t.Context(), cut, store.Selection{}, func(*store.Row, []byte) error { return nil })
+	err := eachRecord(t.Context(), cut, engine.Selection{}, func(*record.Row, []byte) error { return nil })
 	if !strings.Contains(fmt.Sprint(err), "awaits a restore") {
 		t.Errorf("the scan gave %v", err)
 	}
@@ -237,7 +238,7 @@ func TestABackupAndARestoreReserveTheirMemory(t *testing.T) {
 			t.Error("a scan has reserved nothing")
 		}
 	})
-	check(t, eachRecord(t.Context(), cut, store.Selection{}, func(*store.Row, []byte) error { look(); return nil }))
+	check(t, eachRecord(t.Context(), cut, engine.Selection{}, func(*record.Row, []byte) error { look(); return nil }))
 	eventually(t, "the scan's memory is free", func() bool { return old.reserved("backups") == 0 })
 
 	// A step waits in its head for as long as the tail hangs.
@@ -274,12 +275,12 @@ func TestACommandThatPausesKeepsNoOtherWaitingAndMissesNothing(t *testing.T) {
 	cut := must(heads.Cut(t.Context(), heads.AllShards()))
 	defer cut.Close()
 	var got []string
-	check(t, cut.Parts[0].Scan(t.Context(), store.Selection{}, func(block []byte) error {
+	check(t, cut.Parts[0].Scan(t.Context(), engine.Selection{}, func(block []byte) error {
 		eventually(t, "the scan has let go of its memory", func() bool { return s.reserved("backups") == 0 })
 		if len(got) == 0 {
 			s.backup()
 		}
-		return format.Records(block, func(_ *store.Row, encoded []byte) error {
+		return format.Records(block, func(_ *record.Row, encoded []byte) error {
 			got = append(got, string(encoded))
 			return nil
 		})

@@ -9,7 +9,7 @@ import (
 	"example.com/catena/internal/backup/scripted"
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func TestAnArchiveOutlivesItsFirstFile(t *testing.T) {
@@ -43,11 +43,11 @@ func TestARoundEndsBeforeAHigherLevel(t *testing.T) {
 	c, err := clusterAt(t, release.Lowest)
 	succeed(t, err)
 	r := &replay{restore: &restore{Cluster: c}, archive: a, stride: format.EntriesInRound}
-	if to, _, err := r.window(t.Context(), new(format.Proof), store.ReplayPoint{From: 11, Entry: 2}, changes.Now, 3); to != 20 {
+	if to, _, err := r.window(t.Context(), new(format.Proof), record.ReplayPoint{From: 11, Entry: 2}, changes.Now, 3); to != 20 {
 		t.Errorf("the round ends at %d: %v", to, err)
 	}
 	// An entry can have records from after its own time, so the next round begins with it again.
-	if _, _, err := r.window(t.Context(), new(format.Proof), store.ReplayPoint{From: 20, Entry: 2}, changes.Now, 3); !errors.Is(err, release.ErrLevel) {
+	if _, _, err := r.window(t.Context(), new(format.Proof), record.ReplayPoint{From: 20, Entry: 2}, changes.Now, 3); !errors.Is(err, release.ErrLevel) {
 		t.Errorf("the next round gives %v", err)
 	}
 }

@@ -9,8 +9,9 @@ import (
 
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // Archive has one backup at time 10, after its first entry.
@@ -20,7 +21,7 @@ func Archive(t *testing.T) *format.Archive {
 	if err := a.Create(t.Context(), format.ArchiveFile, fmt.Appendf(nil, `{"id": %q}`, a.ID)); err != nil {
 		t.Fatal(err)
 	}
-	m := &format.Manifest{Format: format.PiecedFormat, Shards: []format.ShardFile{{Summary: store.Summary{Carried: store.Carried{Time: ids.Millis(10)}}}}}
+	m := &format.Manifest{Format: format.PiecedFormat, Shards: []format.ShardFile{{Summary: engine.Summary{Carried: record.Carried{Time: ids.Millis(10)}}}}}
 	if err := a.BaseOptions(1).Create(t.Context(), format.ManifestFile, m.Seal()); err != nil {
 		t.Fatal(err)
 	}

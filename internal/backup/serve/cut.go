@@ -15,7 +15,8 @@ import (
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/replica"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func (s *server) serveCut(w http.ResponseWriter, r *http.Request) {
@@ -24,7 +25,7 @@ func (s *server) serveCut(w http.ResponseWriter, r *http.Request) {
 	if !transport.Number(w, r, "shard", &shard) || !transport.Number(w, r, "hold_ms", &limitMillis) {
 		return
 	}
-	if keep := r.URL.Query().Get("keep"); keep != "" && !store.CutNames.Has(keep) {
+	if keep := r.URL.Query().Get("keep"); keep != "" && !record.CutNames.Has(keep) {
 		http.Error(w, "no cut can have that name", http.StatusBadRequest)
 		return
 	}
@@ -102,7 +103,7 @@ func (s *server) cut(r *http.Request, st *protocol.Conn, limit time.Duration) er
 	return s.sendRecords(st, capture, request)
 }
 
-func (s *server) sendPart(r *http.Request, st *protocol.Conn, o store.Outline, pause *replica.Pause) (*protocol.PartInfo, error) {
+func (s *server) sendPart(r *http.Request, st *protocol.Conn, o engine.Outline, pause *replica.Pause) (*protocol.PartInfo, error) {
 	part := &protocol.PartInfo{
 		Shard: st.Shard, Summary: o.Summary, Speaks: protocol.Speaks{Format: format.BlockFormat}, Access: o.Access, Expiry: s.expiry(),
 		Ranges: o.Owners.Moved, Pause: pause.Lasted, Arrears: pause.Arrears, Switches: o.Switches, PendingSize: len(o.Pending),

@@ -19,7 +19,7 @@ import (
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // loadMemory is about what the loading of a piece holds: its batches, filling and under way, and a block.
@@ -89,20 +89,20 @@ func (s *server) read(ctx context.Context, j *load.ReadJob) (load.RowCounts, err
 }
 
 // take is a stepper. It tries once, since the command repeats the job.
-func (s *server) take(ctx context.Context, shard cluster.ShardID, step store.Record) (store.Origin, error) {
+func (s *server) take(ctx context.Context, shard cluster.ShardID, step record.Record) (record.Origin, error) {
 	m := s.Newest()
 	if int(shard) >= len(m.Shards) || len(m.Shards[shard].Members) == 0 {
-		return store.Origin{}, fmt.Errorf("shard %d has no head", shard)
+		return record.Origin{}, fmt.Errorf("shard %d has no head", shard)
 	}
 	var answer protocol.RestoreAnswer
-	address, payload := m.Nodes[m.Shards[shard].Members[0].Node].Address, store.EncodeStep(step, time.Now())
+	address, payload := m.Nodes[m.Shards[shard].Members[0].Node].Address, record.EncodeStep(step, time.Now())
 	err := s.flight.Run(len(payload), func() error {
 		ctx, cancel := context.WithTimeout(ctx, retry.CallTimeout)
 		defer cancel()
 		return protocol.PostForShard(ctx, s.heads, m.Cluster, s.Network.URL(address, protocol.RestorePath), shard, payload, &answer)
 	})
 	if err != nil {
-		return store.Origin{}, fmt.Errorf("shard %d: %w", shard, err)
+		return record.Origin{}, fmt.Errorf("shard %d: %w", shard, err)
 	}
 	return answer.Origin, nil
 }

@@ -13,12 +13,12 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 // keeper decides how long a node keeps its cuts.
 type keeper struct {
-	cuts *store.Cuts
+	cuts *engine.Cuts
 	disk func() *cluster.Disk
 
 	mu sync.Mutex

@@ -12,6 +12,7 @@ import (
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 func TestACutIsKeptForAnHourOfSilenceOrAMinuteOnAShortDisk(t *testing.T) {
@@ -21,7 +22,7 @@ func TestACutIsKeptForAnHourOfSilenceOrAMinuteOnAShortDisk(t *testing.T) {
 			if err := fs.MkdirAll(fmt.Sprintf("/cut-0-1-2-%s-%[1]s", name), 0o700); err != nil {
 				t.Fatal(err)
 			}
-			env, err := store.NewEnv(store.Options{FS: fs, Memory: store.MinMemory, Fatal: func(error) {}})
+			env, err := store.NewEnv(engine.Options{FS: fs, Memory: engine.MinMemory, Fatal: func(error) {}})
 			if err == nil {
 				err = env.KeepCuts("/")
 			}

@@ -16,6 +16,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
@@ -57,7 +58,7 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	step, err := store.DecodeStep(payload)
+	step, err := record.DecodeStep(payload)
 	if load, ok := step.(interface {
 		CheckHome(cluster.ShardID, cluster.Owners) error
 	}); ok {
@@ -68,20 +69,20 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	switch step := step.(type) {
-	case *store.Replay:
+	case *record.Replay:
 		s.auditRarely(r.Context(), "replay", "shard", shard)
-	case *store.LockStep:
-		if step.Act == store.GiveUpLock {
+	case *record.LockStep:
+		if step.Act == record.GiveUpLock {
 			transport.Audit(r.Context(), "reopen", "partition", string(step.Partition))
 		} else {
 			s.auditRarely(r.Context(), "restore-partition", "partition", string(step.Partition))
 		}
-	case *store.Rewrite:
+	case *record.Rewrite:
 		s.auditRarely(r.Context(), "restore-partition", "partition", string(step.Partition))
 	default:
 		transport.Audit(r.Context(), auditName(step), "shard", shard)
 	}
-	if step, is := step.(*store.Switch); is && step.Kind != store.Freeze && step.Kind != store.NoteCessions {
+	if step, is := step.(*record.Switch); is && step.Kind != record.Freeze && step.Kind != record.NoteCessions {
 		end, err := s.BeginThaw()
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -98,14 +99,14 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 	}
 	// The step keeps its place and its memory for as long as the chain has it.
 	after, err := s.Replicas.Commit(context.WithoutCancel(r.Context()), shard, step)
-	if errors.Is(err, store.ErrOvertaken) || errors.Is(err, store.ErrOldRestore) {
+	if errors.Is(err, record.ErrOvertaken) || errors.Is(err, store.ErrOldRestore) {
 		http.Error(w, err.Error(), http.StatusConflict)
 		return
 	} else if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	if o := after.Origin; o.Stage == store.Restoring {
+	if o := after.Origin; o.Stage == record.Restoring {
 		s.noteTime(&s.replayed, o.Replayed.From)
 	} else {
 		s.replayed.Store(0)
@@ -117,26 +118,26 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 	transport.WriteJSON(w, answer)
 }
 
-func auditName(step store.Record) string {
+func auditName(step record.Record) string {
 	switch step := step.(type) {
-	case *store.BeginRestore:
+	case *record.BeginRestore:
 		return "begin-restore"
-	case *store.LoadRows, *store.Redecide:
+	case *record.LoadRows, *record.Redecide:
 		return "restore"
-	case *store.SetSlot:
+	case *record.SetSlot:
 		if step.Time != 0 {
 			return "admit-archive"
 		}
 		return "release-archive"
-	case *store.StopReplay:
+	case *record.StopReplay:
 		return "promote"
-	case *store.FinishRestore, *store.FinishReplay:
+	case *record.FinishRestore, *record.FinishReplay:
 		return "finish-restore"
-	case *store.Switch:
+	case *record.Switch:
 		switch step.Kind {
-		case store.Freeze:
+		case record.Freeze:
 			return "freeze"
-		case store.NoteCessions:
+		case record.NoteCessions:
 			if step.Cessions.Ceded() {
 				return "cede"
 			}

@@ -16,7 +16,7 @@ import (
 	"example.com/catena/internal/base/cores"
 	"example.com/catena/internal/base/quota"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 // maxShardSteps bounds a shard's steps of a restore, a freeze or a thaw. A stalled chain keeps them
@@ -66,8 +66,8 @@ func (r *room) endStep(shard cluster.ShardID) { <-r.stepPlaces(shard) }
 func (r *room) beginCut(shard cluster.ShardID, host string) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.cuts[shard]) == store.MaxCuts {
-		return fmt.Errorf("%d backups or exports of this shard are under way, which is the limit", store.MaxCuts)
+	if len(r.cuts[shard]) == engine.MaxCuts {
+		return fmt.Errorf("%d backups or exports of this shard are under way, which is the limit", engine.MaxCuts)
 	}
 	r.cuts[shard] = append(r.cuts[shard], host)
 	return nil

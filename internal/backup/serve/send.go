@@ -15,7 +15,8 @@ import (
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // A command may take any time over a block: it keeps a rate, its disk hangs, or it feeds a pipe that nobody reads. Others
@@ -40,19 +41,19 @@ type sender struct {
 	*protocol.Conn
 	room    *room
 	account *ledger.Account
-	capture *store.Capture
-	wanted  store.Selection
+	capture *engine.Capture
+	wanted  engine.Selection
 
 	// requests is closed when the command has gone. It is nil for one that never asks, and takes blocks as they come.
 	requests chan struct{}
 	// asked says that the command waits for a message.
 	asked bool
 	// sent is where the last block ended, and hash covers all up to there.
-	sent store.Cursor
+	sent engine.Cursor
 	hash *xxh3.Hasher
 }
 
-func (s *server) sendRecords(st *protocol.Conn, capture *store.Capture, request []byte) error {
+func (s *server) sendRecords(st *protocol.Conn, capture *engine.Capture, request []byte) error {
 	var wanted protocol.ScanRequest
 	if err := json.Unmarshal(request, &wanted); err != nil {
 		return err
@@ -146,8 +147,8 @@ func (s *sender) stint() error {
 		return err
 	}
 	noticed := time.Now()
-	err := s.capture.Scan(s.wanted, s.sent, store.Visitor{
-		Record: func(r *store.Row, place store.Cursor) error {
+	err := s.capture.Scan(s.wanted, s.sent, engine.Visitor{
+		Record: func(r *record.Row, place engine.Cursor) error {
 			// A partition's expiring IDs lie among all others, so the command may get none for long.
 			if of := s.wanted.Of; len(of) > 0 && !bytes.Equal(r.Partition, of) {
 				if time.Since(noticed) < protocol.WaitNotice {

@@ -15,7 +15,7 @@ import (
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/replica"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 const (
@@ -29,7 +29,7 @@ const (
 // Node is what a node's part in backups and restores needs of it.
 type Node struct {
 	Replicas *replica.Set
-	Cuts     *store.Cuts
+	Cuts     *engine.Cuts
 	Network  *transport.Network
 	// Newest returns the node's map, or nil.
 	Newest func() *cluster.Map

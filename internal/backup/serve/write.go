@@ -20,7 +20,8 @@ import (
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/squeeze"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // A node makes a piece in memory, since a store wants its length first. It ends with the block that
@@ -62,7 +63,7 @@ func newPacker(to target.Link, sum hash.Hash, limit int) *packer {
 func (p *packer) memory() int { return 3*format.Window + cap(p.content) + cap(p.block) }
 
 // add reports whether the row has filled a block.
-func (p *packer) add(r *store.Row) bool {
+func (p *packer) add(r *record.Row) bool {
 	_ = p.Counts.Add(r, nil)
 	p.Level, p.block = max(p.Level, r.Needs()), r.Append(p.block)
 	return len(p.block) >= format.BlockSize
@@ -108,9 +109,9 @@ func appendRawFrame(b, content []byte) []byte {
 	return b
 }
 
-func (p *packer) fill(ctx context.Context, cut *store.KeptCut, j *protocol.WriteJob, founders int) error {
+func (p *packer) fill(ctx context.Context, cut *engine.KeptCut, j *protocol.WriteJob, founders int) error {
 	p.Last = true
-	level, err := cut.Scan(ctx, founders, j.From, func(r *store.Row, at store.Cursor) bool {
+	level, err := cut.Scan(ctx, founders, j.From, func(r *record.Row, at engine.Cursor) bool {
 		if !p.add(r) {
 			return true
 		}
@@ -131,7 +132,7 @@ func (s *server) pieceLimit() int {
 
 func (s *server) write(st *protocol.Conn, j *protocol.WriteJob, founders int) (w protocol.Written, _ error) {
 	all := s.Cuts.All()
-	i := slices.IndexFunc(all, func(k *store.KeptCut) bool { return k.Copy == j.Copy && k.Shard == j.Shard })
+	i := slices.IndexFunc(all, func(k *engine.KeptCut) bool { return k.Copy == j.Copy && k.Shard == j.Shard })
 	if i < 0 {
 		return w, errors.New("it no longer keeps the cut")
 	}
@@ -185,7 +186,7 @@ func (s *server) makePiece(st *protocol.Conn, to target.Link, lease *ledger.Leas
 }
 
 // withScan takes a slot only once the cut is there, since its flush may wait for long.
-func (s *server) withScan(ctx context.Context, cut *store.KeptCut, scan func() error) error {
+func (s *server) withScan(ctx context.Context, cut *engine.KeptCut, scan func() error) error {
 	if err := cut.Await(ctx); err != nil {
 		return err
 	}

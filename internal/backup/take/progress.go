@@ -10,7 +10,7 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 // savedProgress is how far a backup has come. All the pieces that it lists are in the target.
@@ -30,15 +30,15 @@ type shardProgress struct {
 	FrozenBy uint64 `json:"frozen_by,omitzero"`
 	Done     bool   `json:"done,omitzero"`
 	// Next is where the next piece begins. If it is not portable, it is a place in this Copy.
-	Next store.Cursor `json:"next,omitzero"`
-	Copy string       `json:"copy,omitempty"`
+	Next engine.Cursor `json:"next,omitzero"`
+	Copy string        `json:"copy,omitempty"`
 	// Portable is the last place from which any copy can go on, and follows so many pieces.
-	Portable       store.Cursor `json:"portable,omitzero"`
-	PortablePieces int          `json:"portable_pieces,omitzero"`
+	Portable       engine.Cursor `json:"portable,omitzero"`
+	PortablePieces int           `json:"portable_pieces,omitzero"`
 }
 
 // turnTo returns where a copy goes on, and the number of the piece that begins there.
-func (d *savedProgress) turnTo(shard cluster.ShardID, copy string) (store.Cursor, int) {
+func (d *savedProgress) turnTo(shard cluster.ShardID, copy string) (engine.Cursor, int) {
 	if s := &d.Shards[shard]; s.Copy != "" && s.Copy != copy {
 		return s.Portable, s.PortablePieces
 	}

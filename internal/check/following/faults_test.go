@@ -17,7 +17,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func TestConsumersMissNothingThroughFailuresAndRepairs(t *testing.T) {
@@ -146,10 +146,10 @@ func TestAConsumerOfALostHistoryIsToldSo(t *testing.T) {
 }
 
 // assign commits a record of ownership.
-func (s *site) assign(shard cluster.ShardID, record store.Assign) {
+func (s *site) assign(shard cluster.ShardID, rec record.Assign) {
 	s.eventually("the head has taken the record", func() bool {
 		url := fmt.Sprint("http://", must(s.Chain(s.ctx, shard))[0].Address, "/admin/faults/assign?shard=", shard)
-		response, err := http.Post(url, "application/json", bytes.NewReader(must(json.Marshal(record))))
+		response, err := http.Post(url, "application/json", bytes.NewReader(must(json.Marshal(rec))))
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	})
 }
@@ -169,13 +169,13 @@ func TestAConsumerFollowsARangeToAnotherShard(t *testing.T) {
 		from, to := cluster.ShardID(i%2), cluster.ShardID(1-i%2)
 		write(residents[to])
 		write(wanderer)
-		record := store.Assign{HashRange: cluster.HashOf(wanderer).Alone(), Shard: to}
+		rec := record.Assign{HashRange: cluster.HashOf(wanderer).Alone(), Shard: to}
 		// As in a move, the target hears of the range before the source lets it go.
 		const unused = 1000
-		record.After, record.From = wire.Version(must(s.client.Read(s.ctx, catena.NewQuery(residents[from]).Get("gold"))).Version)+unused, from
-		s.assign(to, record)
-		record.After--
-		s.assign(from, record)
+		rec.After, rec.From = wire.Version(must(s.client.Read(s.ctx, catena.NewQuery(residents[from]).Get("gold"))).Version)+unused, from
+		s.assign(to, rec)
+		rec.After--
+		s.assign(from, rec)
 	}
 	write(wanderer)
 	finish()

@@ -21,7 +21,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 const (
@@ -210,7 +210,7 @@ func TestBackupsCannotUseUpOpenFiles(t *testing.T) {
 			continue
 		}
 		scans.Go(func() {
-			_ = cut.Parts[0].Scan(stalled, store.Selection{}, func([]byte) error { <-stalled.Done(); return stalled.Err() })
+			_ = cut.Parts[0].Scan(stalled, engine.Selection{}, func([]byte) error { <-stalled.Done(); return stalled.Err() })
 		})
 	}
 	must(t, r.Crashed())

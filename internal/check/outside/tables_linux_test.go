@@ -7,7 +7,7 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 func TestReadsOfManyTablesCannotUseUpOpenFiles(t *testing.T) {
@@ -24,7 +24,7 @@ func TestReadsOfManyTablesCannotUseUpOpenFiles(t *testing.T) {
 		cut, err := heads.Cut(r.ctx, heads.AllShards())
 		must(t, err)
 		for _, part := range cut.Parts {
-			must(t, part.Scan(r.ctx, store.Selection{}, func([]byte) error { return nil }))
+			must(t, part.Scan(r.ctx, engine.Selection{}, func([]byte) error { return nil }))
 		}
 	}
 	r.crowd(idleHTTPConnection, r.Nodes())

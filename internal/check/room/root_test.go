@@ -13,7 +13,7 @@ import (
 	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/space"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 // The pieces of this disk's reserve are smaller than a usual first segment.
@@ -22,7 +22,7 @@ func TestALogOpensOnASmallDiskThatRootHasFilled(t *testing.T) {
 	disk := sized.NewWithRoot(vfs.Default, dir, 240*mib)
 	ctx, cancel := context.WithTimeout(t.Context(), patience/4)
 	defer cancel()
-	account := space.New(ctx, space.Options{FS: disk, Dir: dir, IsTable: store.IsTable, Logger: slog.New(slog.DiscardHandler)})
+	account := space.New(ctx, space.Options{FS: disk, Dir: dir, IsTable: engine.IsTable, Logger: slog.New(slog.DiscardHandler)})
 	r.must(account.Start(space.Books{
 		Survey: func() space.Survey { return space.Survey{} }, Unwritten: func() int64 { return 0 }, Measured: func(*cluster.Disk) {},
 	}))

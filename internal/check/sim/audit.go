@@ -7,12 +7,13 @@ import (
 	"maps"
 
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn/plain"
 )
 
 // audit holds a capture to the model, and discards it.
-func (d *database) audit(c *store.Capture) {
+func (d *database) audit(c *engine.Capture) {
 	d.medium.Finish()
 	d.counts[Audits]++
 	s, want := d.shard, d.shard.stateAt(c.Position)
@@ -25,8 +26,8 @@ func (d *database) audit(c *store.Capture) {
 }
 
 // eachRow reads a capture as a backup does, and discards it.
-func eachRow(c *store.Capture, visit func(*store.Row)) error {
-	err := c.Scan(store.Selection{}, store.Cursor{}, store.Visitor{Interrupt: func() {}, Record: func(row *store.Row, _ store.Cursor) error {
+func eachRow(c *engine.Capture, visit func(*record.Row)) error {
+	err := c.Scan(engine.Selection{}, engine.Cursor{}, engine.Visitor{Interrupt: func() {}, Record: func(row *record.Row, _ engine.Cursor) error {
 		visit(row)
 		return nil
 	}})
@@ -35,26 +36,26 @@ func eachRow(c *store.Capture, visit func(*store.Row)) error {
 
 // compare returns an error unless some partitions of a capture have just the keys, IDs and locks of a state, and a whole economy.
 // Only a standby may have others. It discards the capture.
-func (b *book) compare(c *store.Capture, names [][]byte, want *modelState, ofStandby bool) error {
+func (b *book) compare(c *engine.Capture, names [][]byte, want *modelState, ofStandby bool) error {
 	partitions, closed, recorded := map[string]plain.Partition{}, map[string]bool{}, make([]bool, len(b.requests))
 	for _, name := range names {
 		partitions[string(name)] = plain.Partition{}
 	}
 	var wrong error
-	err := eachRow(c, func(row *store.Row) {
+	err := eachRow(c, func(row *record.Row) {
 		switch p, value := partitions[string(row.Partition)], row.Value; {
 		case p == nil && ofStandby:
 		case p == nil:
 			wrong = fmt.Errorf("%s has rows, and belongs elsewhere", row.Partition)
-		case row.Kind == store.KeyRow:
+		case row.Kind == record.KeyRow:
 			value.Bytes = bytes.Clone(value.Bytes)
 			p[string(row.Name)] = value
 		case row.IsLock():
 			closed[string(row.Partition)] = true
-		case row.Kind != store.HoldRow && row.Kind != store.DecisionRow && !row.IsFence():
+		case row.Kind != record.HoldRow && row.Kind != record.DecisionRow && !row.IsFence():
 			id := requestIDOf(row.Name)
 			recorded[id-1] = true
-			if v := want.verdict(id); v != nil && row.Kind == store.NamedIDRow && (!bytes.Equal(v.row.Bytes, value.Bytes) || v.row.Deadline != value.Deadline) {
+			if v := want.verdict(id); v != nil && row.Kind == record.NamedIDRow && (!bytes.Equal(v.row.Bytes, value.Bytes) || v.row.Deadline != value.Deadline) {
 				wrong = fmt.Errorf("request %d has another outcome or end than it was given", id)
 			}
 		}
@@ -68,7 +69,7 @@ func (b *book) compare(c *store.Capture, names [][]byte, want *modelState, ofSta
 	}
 	for _, name := range names {
 		got, door := partitions[string(name)], want.doors[string(name)]
-		if err := checkEconomy(got); err != nil && door.lock.Content == store.Intact {
+		if err := checkEconomy(got); err != nil && door.lock.Content == record.Intact {
 			return fmt.Errorf("in %s, %w", name, err)
 		}
 		if !maps.EqualFunc(got, want.partitions[string(name)], equal) || closed[string(name)] != door.closed {

@@ -7,6 +7,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn/plain"
 )
 
@@ -16,7 +17,7 @@ import (
 // door is what the model knows of a partition's lock. It moves with the partition.
 type door struct {
 	closed bool
-	lock   store.Lock
+	lock   record.Lock
 	// changed is the least version of the locks on which a taking may rest.
 	changed wire.Version
 }
@@ -33,7 +34,7 @@ func (d *database) isClosedTo(in *modelState, call *wire.Request, got *wire.Outc
 }
 
 // checkLocks sees that a command is told just the locks of a state.
-func (p *process) checkLocks(s *shard, in *modelState, told *store.Locks) {
+func (p *process) checkLocks(s *shard, in *modelState, told *record.Locks) {
 	for _, name := range p.ownedIn(s, in) {
 		lock, closed := told.Of(name)
 		if want := in.doors[string(name)]; closed != want.closed || lock != want.lock {
@@ -43,8 +44,8 @@ func (p *process) checkLocks(s *shard, in *modelState, told *store.Locks) {
 }
 
 // followLockStep follows a step that a head has taken, whether it has logged anything for it or not.
-func (d *database) followLockStep(x *execution, step *store.LockStep, now *store.Now, payload []byte) {
-	entry, err := store.Describe(payload)
+func (d *database) followLockStep(x *execution, step *record.LockStep, now *store.Now, payload []byte) {
+	entry, err := record.Describe(payload)
 	d.mustSucceed(err)
 	name, sent := string(step.Partition), d.lockSteps[step]
 	door, before := x.after.doors[name], x.after.version
@@ -57,31 +58,31 @@ func (d *database) followLockStep(x *execution, step *store.LockStep, now *store
 		d.failf("%v takes the step %d of %s (logged: %v) with the lock %+v as of %d, and the model has %+v", d.peer, step.Act, name, logged, step.Lock, step.Seen, door)
 	}
 	switch {
-	case step.Act == store.CallOff && owned:
+	case step.Act == record.CallOff && owned:
 		door.changed = max(door.changed, min(step.Seen, x.after.version)+1)
 	case !logged:
 		d.counts[RepeatedSteps]++
-	case step.Act == store.TakeLock:
+	case step.Act == record.TakeLock:
 		door.closed, door.lock, door.changed = true, step.Lock, x.after.version
-	case step.Act == store.WriteLocked:
+	case step.Act == record.WriteLocked:
 		door.lock = step.Lock
 		d.rewrite(x, &step.Effects)
 		d.rewriteIDs(x, &entry, sent.requests)
 	default:
 		d.followOpening(x, step, sent.restore)
-		door.closed, door.lock, door.changed = false, store.Lock{}, x.after.version
+		door.closed, door.lock, door.changed = false, record.Lock{}, x.after.version
 	}
 	x.after.doors = with(x.after.doors, name, door)
 }
 
 // admits reports whether a step may take effect.
-func (d door) admits(step *store.LockStep) bool {
+func (d door) admits(step *record.LockStep) bool {
 	switch own := d.closed && d.lock.Owner == step.Owner; step.Act {
-	case store.CallOff:
+	case record.CallOff:
 		return true
-	case store.TakeLock:
+	case record.TakeLock:
 		return step.Seen >= d.changed && step.Content == d.lock.Content
-	case store.GiveUpLock:
+	case record.GiveUpLock:
 		return own && step.Content == d.lock.Content
 	default:
 		return own && step.Steps == d.lock.Steps+1
@@ -89,23 +90,23 @@ func (d door) admits(step *store.LockStep) bool {
 }
 
 // hasHad reports whether a step may be acknowledged with nothing done.
-func (d door) hasHad(step *store.LockStep, sent lockStep) bool {
+func (d door) hasHad(step *record.LockStep, sent lockStep) bool {
 	switch step.Act {
-	case store.CallOff:
+	case record.CallOff:
 		return true
-	case store.OpenRestored:
+	case record.OpenRestored:
 		return sent.opened
-	case store.GiveUpLock:
+	case record.GiveUpLock:
 		return false
 	default:
 		return d.closed && d.lock.Owner == step.Owner && step.Steps <= d.lock.Steps
 	}
 }
 
-func (d *database) followOpening(x *execution, step *store.LockStep, by *restore) {
-	if step.Act == store.GiveUpLock {
-		if d.counts[RestoresGivenUp]++; step.Content != store.Intact {
-			d.rewrite(x, new(store.DeleteAll(step.Partition)))
+func (d *database) followOpening(x *execution, step *record.LockStep, by *restore) {
+	if step.Act == record.GiveUpLock {
+		if d.counts[RestoresGivenUp]++; step.Content != record.Intact {
+			d.rewrite(x, new(record.DeleteAll(step.Partition)))
 		}
 		return
 	}
@@ -121,7 +122,7 @@ func (d *database) followOpening(x *execution, step *store.LockStep, by *restore
 }
 
 // rewrite knows no prefix but that of all keys.
-func (d *database) rewrite(x *execution, e *store.Effects) {
+func (d *database) rewrite(x *execution, e *record.Effects) {
 	if x.after.frozen {
 		d.failf("%v restores %s in a freeze", d.peer, e.Partition)
 	}
@@ -138,7 +139,7 @@ func (d *database) rewrite(x *execution, e *store.Effects) {
 }
 
 // rewriteIDs undoes the commits of these requests, or brings back those that are undone.
-func (d *database) rewriteIDs(x *execution, entry *store.Description, requests []requestID) {
+func (d *database) rewriteIDs(x *execution, entry *record.Description, requests []requestID) {
 	for _, id := range requests {
 		if d.allowTime(int64(entry.Time) + 1); len(d.shard.request(id).Name) > 0 {
 			d.erase(x, entry, id)

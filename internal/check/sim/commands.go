@@ -7,6 +7,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	server "example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -39,10 +40,10 @@ func (w *world) drawHead(s *shard) *node {
 }
 
 // sendRecord has a head commit a record. The sender does not try again.
-func (w *world) sendRecord(s *shard, to *node, record store.Record) {
+func (w *world) sendRecord(s *shard, to *node, rec record.Record) {
 	w.command(to, func(p *process) {
-		after, err := p.set.Commit(context.Background(), s.id, record)
-		if p.logf("%v commits a %T of shard %d at %v (%v)", p.peer, record, s.id, after.At, err); err != nil {
+		after, err := p.set.Commit(context.Background(), s.id, rec)
+		if p.logf("%v commits a %T of shard %d at %v (%v)", p.peer, rec, s.id, after.At, err); err != nil {
 			return
 		}
 		if c := s.everCommitted[after.At]; c == nil || c.after.frozen != after.Origin.Frozen || c.after.ceded != after.Origin.Cessions.Ceded() || c.after.switches != after.Origin.Switches {
@@ -57,19 +58,19 @@ func (w *world) sendCommand(s *shard, to *node) {
 		w.freeze(s, to)
 		w.after(w.upTo(2*tick), func() { w.thaw(s) })
 	case 1:
-		w.sendRecord(s, to, new(store.ComputeChecksum))
+		w.sendRecord(s, to, new(record.ComputeChecksum))
 	case 2:
 		w.command(to, func(p *process) { p.backUp(s) })
 	case 3:
-		w.sendRecord(s, to, pick[store.Record](w.random, nil, &store.KeepCut{Name: strings.Repeat("A", 26)}))
+		w.sendRecord(s, to, pick[record.Record](w.random, nil, &record.KeepCut{Name: strings.Repeat("A", 26)}))
 	default:
 		letter := txn.Write{Key: numbered("mail/", w.random.IntN(letters)), Value: pick(w.random, wire.Value{}, wire.Value{Kind: wire.Bytes, Bytes: w.drawValue()})}
-		w.sendRecord(s, to, &store.Effects{Partition: w.drawPartition(s), Writes: []txn.Write{letter}})
+		w.sendRecord(s, to, &record.Effects{Partition: w.drawPartition(s), Writes: []txn.Write{letter}})
 	}
 }
 
-func (w *world) sendSwitch(s *shard, to *node, kind store.SwitchKind) {
-	w.sendRecord(s, to, &store.Switch{Kind: kind, After: s.newest().switches})
+func (w *world) sendSwitch(s *shard, to *node, kind record.SwitchKind) {
+	w.sendRecord(s, to, &record.Switch{Kind: kind, After: s.newest().switches})
 }
 
 // thaw ends a freeze, if there is one, and reports whether there was.
@@ -77,7 +78,7 @@ func (w *world) thaw(s *shard) bool {
 	if s.newest().ceded {
 		w.takeBack(s)
 	} else if s.newest().frozen {
-		w.sendSwitch(s, s.heads[len(s.heads)-1], store.Thaw)
+		w.sendSwitch(s, s.heads[len(s.heads)-1], record.Thaw)
 	}
 	return s.newest().frozen
 }
@@ -105,20 +106,20 @@ func (p *process) backUp(s *shard) {
 }
 
 // followRecord does to the model what a record must do. A new kind of record needs a case here.
-func (d *database) followRecord(x *execution, record store.Record, now *store.Now, payload []byte) {
-	switch r := record.(type) {
-	case nil, *store.ComputeChecksum, *store.KeepCut, *store.SetSlot:
-	case *store.Switch:
+func (d *database) followRecord(x *execution, rec record.Record, now *store.Now, payload []byte) {
+	switch r := rec.(type) {
+	case nil, *record.ComputeChecksum, *record.KeepCut, *record.SetSlot:
+	case *record.Switch:
 		d.followSwitch(x.after, r)
-	case *store.SetFeed:
+	case *record.SetFeed:
 		x.after.feed = r.On()
-	case *store.LockStep:
+	case *record.LockStep:
 		d.followLockStep(x, r, now, payload)
-	case *store.Effects:
+	case *record.Effects:
 		if x.after.isClosed(r.Partition) {
 			d.failf("%v writes in %s, which is closed", d.peer, r.Partition)
 		}
-		entry, err := store.Describe(payload)
+		entry, err := record.Describe(payload)
 		d.mustSucceed(err)
 		version := max(entry.Records[len(entry.Records)-1].Version, x.after.version+1)
 		x.after.commit(requestFor(r), now.Issuer, version)
@@ -126,14 +127,14 @@ func (d *database) followRecord(x *execution, record store.Record, now *store.No
 		x.steps = append(x.steps, step{request: requestFor(r), version: version})
 		d.counts[InternalWrites]++
 	default:
-		if !d.followEnd(x, record) {
-			d.failf("the model does not know a %T", record)
+		if !d.followEnd(x, rec) {
+			d.failf("the model does not know a %T", rec)
 		}
 	}
 }
 
 // requestFor returns a commit that does the same. It knows only the writes that sendCommand makes.
-func requestFor(e *store.Effects) *wire.Request {
+func requestFor(e *record.Effects) *wire.Request {
 	var b body
 	for _, w := range e.Writes {
 		op := wire.Op{Code: wire.OpPut, Key: w.Key, Value: w.Value.Bytes}

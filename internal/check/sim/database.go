@@ -6,6 +6,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // database is a production store on a medium. It checks what the replica asks of the store, and what that answers.
@@ -130,11 +131,11 @@ func (d *database) Execute(calls []store.Call, now store.Now, reply func(*store.
 	return p, used
 }
 
-func (d *database) ExecuteRecord(record store.Record, now store.Now) (store.Proposal, error) {
+func (d *database) ExecuteRecord(rec record.Record, now store.Now) (store.Proposal, error) {
 	x := d.beginEntry(&now)
-	p, err := d.Shard.ExecuteRecord(record, now)
+	p, err := d.Shard.ExecuteRecord(rec, now)
 	if err == nil {
-		d.followRecord(x, record, &now, p.Payload)
+		d.followRecord(x, rec, &now, p.Payload)
 		d.endEntry(x, &p)
 	}
 	return p, err

@@ -8,7 +8,7 @@ import (
 	"example.com/catena/internal/membership/plan"
 	"example.com/catena/internal/membership/state"
 	"example.com/catena/internal/replication/chain"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // eraseWhileOpening has a node outside the chain begin copies and erase each at once, while its folder takes a second for every job.
@@ -62,7 +62,7 @@ func TestANewCopyIsNotGivenTheDatabaseOfAnErasedOne(t *testing.T) {
 
 func TestANewCopyDoesNotRepeatTheLastReportOfAnErasedOne(t *testing.T) {
 	play(t, 4, 3, func(s script) {
-		s.sendSwitch(s.shard, s.members()[0], store.Thaw)
+		s.sendSwitch(s.shard, s.members()[0], record.Thaw)
 		s.runFor(2 * tick)
 		n := s.members()[2]
 		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Drain(n.name) })

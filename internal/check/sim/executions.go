@@ -8,6 +8,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // execution is an entry that a head has made, whether or not it ever commits. Each leads from one
@@ -137,7 +138,7 @@ func (d *database) endEntry(x *execution, p *store.Proposal) {
 	if !p.Made() {
 		return
 	}
-	entry, err := store.Describe(p.Payload)
+	entry, err := record.Describe(p.Payload)
 	if err != nil || s.executed[p.Position] != nil {
 		d.failf("%v makes %v of shard %d for the second time, or unreadable (%v)", d.peer, p.Position, s.id, err)
 	}

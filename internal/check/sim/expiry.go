@@ -9,6 +9,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -36,7 +37,7 @@ func (d *database) hearMembers(now *store.Now) {
 }
 
 // followExpiry holds an expiry to the true time, whatever the head's clock says.
-func (d *database) followExpiry(x *execution, now *store.Now, e *store.Expiry, version wire.Version) {
+func (d *database) followExpiry(x *execution, now *store.Now, e *record.Expiry, version wire.Version) {
 	if x.after.frozen || x.after.isClosed(e.Partition) || now.Shortage.State >= cluster.DiskOverfull {
 		d.failf("%v expires keys of shard %d, which takes no deletes", d.peer, d.shard.id)
 	}
@@ -68,8 +69,8 @@ func (s *modelState) hasDueKeyFor(read *wire.Request, now wire.Deadline) bool {
 	return false
 }
 
-func deletesOf(e *store.Expiry) *store.Effects {
-	effects := &store.Effects{Partition: bytes.Clone(e.Partition)}
+func deletesOf(e *record.Expiry) *record.Effects {
+	effects := &record.Effects{Partition: bytes.Clone(e.Partition)}
 	for _, key := range e.Keys {
 		effects.Writes = append(effects.Writes, txn.Write{Key: key})
 	}

@@ -12,9 +12,9 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/feed"
 	"example.com/catena/internal/storage/store/packs"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn/plain"
 )
 
@@ -28,9 +28,9 @@ type consumer struct {
 }
 
 // drawFeed returns settings under which the floors seldom rise, or often.
-func (w *world) drawFeed() *store.SetFeed {
+func (w *world) drawFeed() *record.SetFeed {
 	keep := pick(w.random, time.Second, forever, forever)
-	return &store.SetFeed{Settings: changes.Settings{Keep: keep, KeepValues: keep, Size: pick[int64](w.random, 500, 5000, 1<<30)}}
+	return &record.SetFeed{Settings: changes.Settings{Keep: keep, KeepValues: keep, Size: pick[int64](w.random, 500, 5000, 1<<30)}}
 }
 
 // consume has a consumer read on. It turns the feed on, and now and then off, and gives archives their slots.
@@ -41,10 +41,10 @@ func (w *world) consume(s *shard, head *node) {
 	case !s.newest().feed:
 		w.sendRecord(s, head, w.drawFeed())
 	case w.chance(0.005):
-		w.sendRecord(s, head, pick(w.random, w.drawFeed(), new(store.SetFeed)))
+		w.sendRecord(s, head, pick(w.random, w.drawFeed(), new(record.SetFeed)))
 	case s.newest().level >= release.Level3 && w.chance(0.02):
 		slot := changes.Slot{Archive: pick[changes.ArchiveID](w.random, "one", "other", ""), Time: pick(w.random, 0, int64(s.newest().time))}
-		w.sendRecord(s, head, &store.SetSlot{Slot: slot})
+		w.sendRecord(s, head, &record.SetSlot{Slot: slot})
 	}
 	founder := w.shards[int(s.id)%w.cluster.Shards]
 	if founder.consumer == nil {

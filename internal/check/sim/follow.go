@@ -8,6 +8,7 @@ import (
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // answered is a reply that the store has given while it made an entry, once it had issued a version.
@@ -19,7 +20,7 @@ type answered struct {
 
 // followEntry takes the model through an entry's replies and the records that no client has asked for, in the order in which the store made them.
 func (d *database) followEntry(x *execution, replies []answered, now *store.Now, payload []byte) {
-	entry, err := store.Describe(payload)
+	entry, err := record.Describe(payload)
 	d.mustSucceed(err)
 	var decides []cross.Name
 	var recorded wire.Version
@@ -27,7 +28,7 @@ func (d *database) followEntry(x *execution, replies []answered, now *store.Now,
 	followUpTo := func(version wire.Version, next *attempt) {
 		for ; len(entry.Records) > 0 && entry.Records[0].Version <= version; entry.Records = entry.Records[1:] {
 			r := &entry.Records[0]
-			if e, is := r.Record.(*store.Expiry); is {
+			if e, is := r.Record.(*record.Expiry); is {
 				d.followExpiry(x, now, e, r.Version)
 			} else if r.Attempts != nil {
 				d.followPending(x, now, r, entry.Time)
@@ -37,7 +38,7 @@ func (d *database) followEntry(x *execution, replies []answered, now *store.Now,
 				x.takeVersion(r.Version, now)
 				d.followNamedID(x, now, &entry, &r.ID, next)
 			} else if r.Kind == "commit" {
-				if r.ID.Kind == store.NamedIDRow {
+				if r.ID.Kind == record.NamedIDRow {
 					rows = append(rows, wire.Value{Kind: wire.Bytes, Version: r.Version, Bytes: bytes.Clone(r.ID.Value.Bytes)})
 				}
 				if r.Version != 0 {
@@ -83,7 +84,7 @@ func (x *execution) takeVersion(version wire.Version, now *store.Now) {
 }
 
 // followPending follows a record that adds or ends a hold or a decision. Only a settlement changes keys.
-func (d *database) followPending(x *execution, now *store.Now, r *store.RecordDescription, at ids.Millis) {
+func (d *database) followPending(x *execution, now *store.Now, r *record.RecordDescription, at ids.Millis) {
 	if r.Kind == "hold of a write" && (x.after.frozen || x.after.isClosed(r.Partition) || now.Shortage.State == cluster.DiskExhausted) {
 		d.failf("%v prepares a write in %s, which takes none", d.peer, r.Partition)
 	}

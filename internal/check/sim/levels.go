@@ -4,7 +4,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/membership/state"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // storeLevels does what an agent does before it acts on a map.
@@ -74,7 +74,7 @@ func (p *process) checkPayloads(check func(*process, release.Level, string), pay
 		return
 	}
 	for _, payload := range payloads {
-		entry, err := store.Describe(payload)
+		entry, err := record.Describe(payload)
 		if err != nil {
 			p.failf("%v gets an entry that cannot be read: %v", p.peer, err)
 		}

@@ -11,6 +11,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // After a forced recovery, a job beside the head brings the guests' traces home. This one makes the calls of package traces,
@@ -21,7 +22,7 @@ type lostIDs struct {
 	// mayBeUnchecked says that some head has logged a loss.
 	mayBeUnchecked bool
 	// ends has, for the record that ends a job, the calls that the job must have learnt of.
-	ends map[store.Record][]*wire.Request
+	ends map[record.Record][]*wire.Request
 }
 
 // noteLoss follows a head that may log one.
@@ -60,8 +61,8 @@ func (d *database) checkNotTraced(x *execution, r *wire.Request) {
 }
 
 // followEnd follows the record that ends a check, and reports whether it is one.
-func (d *database) followEnd(x *execution, record store.Record) bool {
-	calls, is := d.ends[record]
+func (d *database) followEnd(x *execution, rec record.Record) bool {
+	calls, is := d.ends[rec]
 	for _, call := range calls {
 		if x.after.lastUse(requestIDIn(call)) == nil {
 			x.after.traced = append(slices.Clip(x.after.traced), call)
@@ -114,7 +115,7 @@ func (r *replica) runCheck(check *store.Check) {
 	}
 	end := check.End()
 	if r.ends == nil {
-		r.ends = map[store.Record][]*wire.Request{}
+		r.ends = map[record.Record][]*wire.Request{}
 	}
 	r.ends[end] = applied
 	if _, err := r.set.Commit(context.Background(), r.shard.id, end); err == nil {
@@ -135,7 +136,7 @@ func (s *shard) appliedFor(homes *changes.Homes) (calls []*wire.Request) {
 }
 
 // readParts stands for a consumer that has caught up. whole says that the guest has dropped none.
-func (w *world) readParts(guest *shard, check *store.Check) (parts []store.GuestPart, whole, served bool) {
+func (w *world) readParts(guest *shard, check *store.Check) (parts []record.GuestPart, whole, served bool) {
 	if len(guest.heads) == 0 {
 		// The shard has yet to be added.
 		return nil, false, int(guest.id) >= w.cluster.Shards
@@ -165,7 +166,7 @@ func (w *world) readParts(guest *shard, check *store.Check) (parts []store.Guest
 	}
 }
 
-func (p *process) adopt(part *store.GuestPart) (done bool) {
+func (p *process) adopt(part *record.GuestPart) (done bool) {
 	var answer wire.Outcome
 	if part.Named {
 		if answer = p.callForCheck(part.Question()); answer.Status != wire.Applied {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/pairs"
 )
 
@@ -33,13 +33,13 @@ func (m *medium) Store(at cluster.Position, content pairs.Map) {
 	d.stored.database, d.stored.content = at, content
 }
 
-func (m *medium) Start(kind store.Work, job func()) {
+func (m *medium) Start(kind engine.Work, job func()) {
 	d, mean := m.db, m.db.seek
 	var stall time.Duration
-	if kind == store.Tasks {
+	if kind == engine.Tasks {
 		// A database with little room has to flush often.
 		mean, stall = min(d.flush, 5*ms*time.Duration(d.room)), d.node.databaseStall.remaining(d.now)
-	} else if kind == store.Fetches && mean == 0 {
+	} else if kind == engine.Fetches && mean == 0 {
 		job()
 		return
 	}

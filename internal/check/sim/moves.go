@@ -15,6 +15,7 @@ import (
 	server "example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/store/rows"
 )
 
@@ -177,10 +178,10 @@ func (d *database) ExecuteMove(now store.Now) store.Proposal {
 	x := d.beginEntry(&now)
 	d.maybeEvict()
 	p := d.Shard.ExecuteMove(now)
-	entry, err := store.Describe(p.Payload)
+	entry, err := record.Describe(p.Payload)
 	d.mustSucceed(err)
 	for _, r := range entry.Records {
-		if step, is := r.Record.(*store.Move); is {
+		if step, is := r.Record.(*record.Move); is {
 			d.logf("executes %v", step)
 			x.writes = append(x.writes, &write{version: r.Version, issuer: now.Issuer, ofMove: true})
 			x.after.version, x.after.issuer = max(x.after.version, r.Version), now.Issuer

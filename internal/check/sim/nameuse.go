@@ -10,6 +10,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // The model remembers every use of a name for good, and knows nothing of marks. An ID goes only at its end or on an
@@ -140,7 +141,7 @@ func (s *modelState) noteTold(id requestID, c caller) {
 }
 
 // followNamedID follows the record that gives an ID its end, or deletes it. next is the call that is answered after it, or nil.
-func (d *database) followNamedID(x *execution, now *store.Now, entry *store.Description, row *store.Row, next *attempt) {
+func (d *database) followNamedID(x *execution, now *store.Now, entry *record.Description, row *record.Row, next *attempt) {
 	if len(row.Name) != nameSize {
 		return
 	}
@@ -162,12 +163,12 @@ func (d *database) followNamedID(x *execution, now *store.Now, entry *store.Desc
 }
 
 // erase may bar a name for as long as a clock can be ahead, and may move the shard's time on by a millisecond.
-func (d *database) erase(x *execution, entry *store.Description, id requestID) {
+func (d *database) erase(x *execution, entry *record.Description, id requestID) {
 	d.depart(x, entry, id, ids.MaxAhead)
 	d.allowTime(int64(entry.Time) + 1)
 }
 
-func (d *database) depart(x *execution, entry *store.Description, id requestID, barred time.Duration) {
+func (d *database) depart(x *execution, entry *record.Description, id requestID, barred time.Duration) {
 	v, at := *x.after.lastUse(id), int64(entry.Time)
 	v.barredUntil = max(v.barredUntil, at+barred.Milliseconds()+1, d.latestBegan[d.shard.request(id)]+1)
 	v.offersFrom, d.latestFence = max(v.offersFrom, at+1), max(d.latestFence, v.barredUntil)

@@ -13,6 +13,7 @@ import (
 	"example.com/catena/internal/replication/chain"
 	server "example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // replica is what the simulator keeps of one production replica: its part of the models, and what
@@ -201,7 +202,7 @@ func (c copier) Entries(ctx context.Context, source cluster.Peer, id cluster.Sha
 	} else if r := p.replica(id); r != nil && r.erasures == 0 {
 		entries = r.stored.read(span, pick(c.random, 2, 8, 50))
 	}
-	if source != c.peer && slices.ContainsFunc(entries, func(e cluster.Entry) bool { return store.LevelOf(e.Payload) > c.node.disk.levels.Pinned }) {
+	if source != c.peer && slices.ContainsFunc(entries, func(e cluster.Entry) bool { return record.LevelOf(e.Payload) > c.node.disk.levels.Pinned }) {
 		entries, err = nil, errUnavailable
 	}
 	c.sleep(ctx, c.upTo(wait))

@@ -11,7 +11,7 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -24,7 +24,7 @@ type restore struct {
 	partition []byte
 	// then is a state that has the partition as it is wanted.
 	then *modelState
-	lock store.Lock
+	lock record.Lock
 	// The command is killed at killedAt. It withdraws at impatientAt, if it has not yet.
 	killedAt, impatientAt time.Duration
 	// asked numbers its attempts. It hears only the first answer to the last.
@@ -54,7 +54,7 @@ func (w *world) keepRestoring() {
 	switch r.lock.Owner = w.random.Uint64(); {
 	case r.then.isClosed(partition) || !w.owns(s, r.then, cluster.HashOfBytes(partition)):
 	case w.chance(0.1):
-		r.giveUp(func(store.Lock) bool { return true })
+		r.giveUp(func(record.Lock) bool { return true })
 	default:
 		r.take()
 	}
@@ -76,7 +76,7 @@ func (w *world) closedPartitions() [][]byte {
 }
 
 // attempt asks the partition's shard to commit a step, or with nil only for its locks. again follows a failure or a silence.
-func (r *restore) attempt(s *shard, step *store.LockStep, again func(), answered func(*store.Locks, *modelState)) {
+func (r *restore) attempt(s *shard, step *record.LockStep, again func(), answered func(*record.Locks, *modelState)) {
 	r.asked++
 	switch {
 	case !r.faulty || r.now > r.killedAt || len(s.heads) == 0:
@@ -95,15 +95,15 @@ func (r *restore) attempt(s *shard, step *store.LockStep, again func(), answered
 		})
 	}
 	hear(tick+r.upTo(4*tick), again)
-	var record store.Record
+	var rec record.Record
 	if step != nil {
-		step.Partition, record = r.partition, step
+		step.Partition, rec = r.partition, step
 		r.lockSteps[step] = lockStep{r, r.lockSteps[step].requests}
 	}
 	r.post(s, func(p *process) {
-		after, err := p.set.Commit(context.Background(), s.id, record)
+		after, err := p.set.Commit(context.Background(), s.id, rec)
 		switch {
-		case errors.Is(err, store.ErrOvertaken):
+		case errors.Is(err, record.ErrOvertaken):
 			hear(r.around(r.hop), r.withdraw)
 		case err != nil:
 			hear(r.upTo(tick/2), again)
@@ -120,22 +120,22 @@ func (r *restore) attempt(s *shard, step *store.LockStep, again func(), answered
 }
 
 // decide sends the step that choose makes of the locks, if any, until one has committed.
-func (r *restore) decide(choose func(*store.Locks) *store.LockStep, next func()) {
+func (r *restore) decide(choose func(*record.Locks) *record.LockStep, next func()) {
 	s, again := r.shardOf(r.partition), func() { r.decide(choose, next) }
-	r.attempt(s, nil, again, func(locks *store.Locks, _ *modelState) {
+	r.attempt(s, nil, again, func(locks *record.Locks, _ *modelState) {
 		if step := choose(locks); step != nil {
-			r.attempt(s, step, again, func(*store.Locks, *modelState) { next() })
+			r.attempt(s, step, again, func(*record.Locks, *modelState) { next() })
 		}
 	})
 }
 
 // sendAll sends steps under the lock, each until it has committed. next gets the state after the last.
-func (r *restore) sendAll(steps []*store.LockStep, next func(*modelState)) {
+func (r *restore) sendAll(steps []*record.LockStep, next func(*modelState)) {
 	r.lock.Steps++
 	steps[0].Lock = r.lock
 	var send func()
 	send = func() {
-		r.attempt(r.shardOf(r.partition), steps[0], send, func(_ *store.Locks, in *modelState) {
+		r.attempt(r.shardOf(r.partition), steps[0], send, func(_ *record.Locks, in *modelState) {
 			if len(steps) > 1 {
 				r.sendAll(steps[1:], next)
 			} else {
@@ -147,32 +147,32 @@ func (r *restore) sendAll(steps []*store.LockStep, next func(*modelState)) {
 }
 
 func (r *restore) take() {
-	r.decide(func(locks *store.Locks) *store.LockStep {
+	r.decide(func(locks *record.Locks) *record.LockStep {
 		found, _ := locks.Of(r.partition)
 		r.lock.Content = found.Content
-		return &store.LockStep{Act: store.TakeLock, Lock: r.lock, Seen: locks.Version}
-	}, func() { r.sendAll([]*store.LockStep{{Act: store.WriteLocked}}, r.fill) })
+		return &record.LockStep{Act: record.TakeLock, Lock: r.lock, Seen: locks.Version}
+	}, func() { r.sendAll([]*record.LockStep{{Act: record.WriteLocked}}, r.fill) })
 }
 
 // fill replaces the partition, which is closed in the state now.
 func (r *restore) fill(now *modelState) {
-	r.lock.Content = store.Torn
-	steps := []*store.LockStep{{Act: store.WriteLocked, Effects: store.DeleteAll(r.partition)}, r.planIDs(now)}
+	r.lock.Content = record.Torn
+	steps := []*record.LockStep{{Act: record.WriteLocked, Effects: record.DeleteAll(r.partition)}, r.planIDs(now)}
 	wanted := r.then.partitions[string(r.partition)]
 	for keys := range slices.Chunk(slices.Sorted(maps.Keys(wanted)), 1+len(wanted)/pick(r.random, 1, 2)) {
-		step := &store.LockStep{Act: store.WriteLocked}
+		step := &record.LockStep{Act: record.WriteLocked}
 		for _, key := range keys {
 			step.Writes = append(step.Writes, txn.Write{Key: []byte(key), Value: wanted[key]})
 		}
 		steps = append(steps, step)
 	}
-	open := &store.LockStep{Act: store.OpenRestored, Receipt: changes.Receipt{Unlisted: true}.Encode()}
+	open := &record.LockStep{Act: record.OpenRestored, Receipt: changes.Receipt{Unlisted: true}.Encode()}
 	r.sendAll(append(steps, open), func(*modelState) {})
 }
 
 // planIDs returns the step that undoes the commits since the time, and brings back those that another restore has undone.
-func (r *restore) planIDs(now *modelState) *store.LockStep {
-	step, sent := &store.LockStep{Act: store.WriteLocked}, lockStep{restore: r}
+func (r *restore) planIDs(now *modelState) *record.LockStep {
+	step, sent := &record.LockStep{Act: record.WriteLocked}, lockStep{restore: r}
 	for i, request := range r.shardOf(r.partition).requests {
 		id := requestID(i + 1)
 		last, then := now.lastUse(id), r.then.verdict(id)
@@ -185,7 +185,7 @@ func (r *restore) planIDs(now *modelState) *store.LockStep {
 		}
 		row := txn.Write{Key: request.Name, Value: last.row}
 		if len(request.Name) == 0 {
-			row = store.Tombstone(r.partition, request.Expiring[:], r.cluster.IDWindow)
+			row = record.Tombstone(r.partition, request.Expiring[:], r.cluster.IDWindow)
 		}
 		if wanted == (len(request.Name) == 0) {
 			row.Value = wire.Value{}
@@ -198,17 +198,17 @@ func (r *restore) planIDs(now *modelState) *store.LockStep {
 
 // withdraw opens the partition if that loses nothing.
 func (r *restore) withdraw() {
-	r.giveUp(func(lock store.Lock) bool { return lock.Owner == r.lock.Owner && lock.Content == store.Intact })
+	r.giveUp(func(lock record.Lock) bool { return lock.Owner == r.lock.Owner && lock.Content == record.Intact })
 }
 
-func (r *restore) giveUp(may func(store.Lock) bool) {
+func (r *restore) giveUp(may func(record.Lock) bool) {
 	r.impatientAt, r.killedAt = forever, min(r.killedAt, r.now+time.Second)
-	r.decide(func(locks *store.Locks) *store.LockStep {
-		return &store.LockStep{Act: store.CallOff, Seen: locks.Version}
+	r.decide(func(locks *record.Locks) *record.LockStep {
+		return &record.LockStep{Act: record.CallOff, Seen: locks.Version}
 	}, func() {
-		r.decide(func(locks *store.Locks) *store.LockStep {
+		r.decide(func(locks *record.Locks) *record.LockStep {
 			if lock, closed := locks.Of(r.partition); closed && may(lock) {
-				return &store.LockStep{Act: store.GiveUpLock, Lock: lock}
+				return &record.LockStep{Act: record.GiveUpLock, Lock: lock}
 			}
 			return nil
 		}, func() {})
@@ -221,7 +221,7 @@ func (w *world) reopen() (closed bool) {
 		s := w.shardOf(p)
 		closed = true
 		w.thaw(s)
-		w.sendRecord(s, s.heads[len(s.heads)-1], &store.LockStep{Act: store.GiveUpLock, Lock: s.newest().doors[string(p)].lock, Effects: store.Effects{Partition: p}})
+		w.sendRecord(s, s.heads[len(s.heads)-1], &record.LockStep{Act: record.GiveUpLock, Lock: s.newest().doors[string(p)].lock, Effects: record.Effects{Partition: p}})
 	}
 	return closed
 }

@@ -26,9 +26,9 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/chain"
-	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/arena"
 	"example.com/catena/internal/storage/store/feed"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // Options choose a run.
@@ -116,7 +116,7 @@ type world struct {
 	disaster
 	moves
 	names
-	lockSteps map[*store.LockStep]lockStep
+	lockSteps map[*record.LockStep]lockStep
 	// everLevels are the highest that any state of the service has had.
 	everLevels release.Levels
 	cuts       map[link]period
@@ -145,7 +145,7 @@ type world struct {
 func newWorld(s settings, random *rand.Rand, trace io.Writer) *world {
 	w := &world{settings: s, random: random, trace: trace, byName: map[cluster.NodeName]*node{}, cuts: map[link]period{}}
 	w.serial, w.released = newSerial(), map[[2]uint64]*modelState{}
-	w.latestBegan, w.lockSteps = map[*wire.Request]int64{}, map[*store.LockStep]lockStep{}
+	w.latestBegan, w.lockSteps = map[*wire.Request]int64{}, map[*record.LockStep]lockStep{}
 	w.logf("%+v", s)
 	for id := range s.cluster.Shards {
 		w.shards = append(w.shards, newShard(cluster.ShardID(id)))

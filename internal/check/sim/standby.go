@@ -10,7 +10,9 @@ import (
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/pairs"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // standby is a lone production store that loads one shard's backup, and replays the raw feed of its ranges wherever they move.
@@ -26,13 +28,13 @@ type standby struct {
 
 	steps []replayStep
 	rows  uint64
-	point store.ReplayPoint
+	point record.ReplayPoint
 	// taken has the number of steps that had taken effect at each of its entries, from zero.
 	taken []int
 }
 
 type replayStep struct {
-	store.Record
+	record.Record
 	// After the step these partitions are as in the state.
 	partitions [][]byte
 	as         *modelState
@@ -48,7 +50,7 @@ type standbyDisk struct {
 
 func (d *standbyDisk) Load() pairs.Map                             { return d.content }
 func (d *standbyDisk) Store(_ cluster.Position, content pairs.Map) { d.content = content }
-func (d *standbyDisk) Start(_ store.Work, job func())              { d.due = append(d.due, job) }
+func (d *standbyDisk) Start(_ engine.Work, job func())             { d.due = append(d.due, job) }
 
 func (d *standbyDisk) Finish() {
 	for len(d.due) > 0 {
@@ -91,9 +93,9 @@ func (w *world) newStandby() *standby {
 	begin := c.BeginRestore()
 	begin.Backup, b.steps = standbyBackup, []replayStep{{Record: begin}}
 	var rows [][]byte
-	r.db.mustSucceed(eachRow(c, func(row *store.Row) { rows = append(rows, row.Append(nil)) }))
+	r.db.mustSucceed(eachRow(c, func(row *record.Row) { rows = append(rows, row.Append(nil)) }))
 	for piece := range slices.Chunk(rows, 1+len(rows)/3) {
-		b.steps = append(b.steps, replayStep{Record: &store.LoadRows{Backup: standbyBackup, Source: s.id, After: b.rows, Rows: slices.Concat(piece...)}})
+		b.steps = append(b.steps, replayStep{Record: &record.LoadRows{Backup: standbyBackup, Source: s.id, After: b.rows, Rows: slices.Concat(piece...)}})
 		b.rows += uint64(len(piece))
 	}
 	for _, owned := range c.Owners.RangesOf(s.id, cluster.AllHashes) {
@@ -117,9 +119,9 @@ func (b *standby) open() {
 }
 
 func (b *standby) archive(records []byte, partitions [][]byte, as *modelState) {
-	at := store.Replayed{ReplayPoint: b.point}
+	at := record.Replayed{ReplayPoint: b.point}
 	b.point.Count++
-	b.steps = append(b.steps, replayStep{&store.Replay{Backup: standbyBackup, At: at, Next: b.point, Rows: b.rows, Records: bytes.Clone(records)}, partitions, as})
+	b.steps = append(b.steps, replayStep{&record.Replay{Backup: standbyBackup, At: at, Next: b.point, Rows: b.rows, Records: bytes.Clone(records)}, partitions, as})
 }
 
 // follow reads on, and sends some steps. It reports whether the feed can go on.
@@ -163,7 +165,7 @@ func (b *standby) send(i int) {
 	}
 	b.taken = append(b.taken, next+1)
 	b.counts[ReplayedSteps]++
-	if len(step.partitions) > 0 && (b.db.Origin().Stage == store.Restored || b.chance(0.15)) {
+	if len(step.partitions) > 0 && (b.db.Origin().Stage == record.Restored || b.chance(0.15)) {
 		c := b.db.Capture()
 		b.disk.Finish()
 		b.mustSucceed(b.source.compare(c, step.partitions, step.as, true))
@@ -173,7 +175,7 @@ func (b *standby) send(i int) {
 
 func (b *standby) promote() {
 	last := b.steps[len(b.steps)-1]
-	last.Record = &store.FinishReplay{Backup: standbyBackup, At: b.point}
+	last.Record = &record.FinishReplay{Backup: standbyBackup, At: b.point}
 	for b.steps = append(b.steps, last); b.next() < len(b.steps); {
 		b.sendSome()
 	}

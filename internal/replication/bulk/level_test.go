@@ -5,14 +5,14 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func TestNothingIsCopiedIntoAFolderOfALowerLevel(t *testing.T) {
 	t.Parallel()
 	// It has a header and no record.
 	entry := cluster.Entry{Position: cluster.Position{Epoch: 1, Seq: 1}, Payload: []byte{2, 3, 0, 0, 0}}
-	if level := store.LevelOf(entry.Payload); level != release.Level3 {
+	if level := record.LevelOf(entry.Payload); level != release.Level3 {
 		t.Fatalf("the entry has level %d", level)
 	}
 	n := newSource(t, entry)

@@ -24,6 +24,7 @@ import (
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 const (
@@ -100,7 +101,7 @@ func (s *Server) serveEntries(w http.ResponseWriter, r *http.Request) {
 	defer lease.Release()
 	entries, err := s.readLog(shard, span)
 	level := levelOf(r)
-	if slices.ContainsFunc(entries, func(e cluster.Entry) bool { return store.LevelOf(e.Payload) > level }) {
+	if slices.ContainsFunc(entries, func(e cluster.Entry) bool { return record.LevelOf(e.Payload) > level }) {
 		err = errAboveLevel
 	}
 	if err != nil {

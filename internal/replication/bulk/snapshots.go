@@ -16,6 +16,7 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 // A snapshot takes minutes, so it must outlast its connection. The source keeps it for a while,
@@ -42,7 +43,7 @@ type outgoing struct {
 	snapshotHeader
 	// turn is held by whoever sends or deletes it.
 	turn       sync.Mutex
-	checkpoint *store.Checkpoint
+	checkpoint *engine.Checkpoint
 
 	// The server's mutex guards the rest. user counts the requests, and end is the latest one's or its timer's.
 	user int

@@ -18,6 +18,7 @@ import (
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 // sourceNode serves one shard.
@@ -33,7 +34,7 @@ type sourceNode struct {
 func newSource(t *testing.T, applied ...cluster.Entry) *sourceNode {
 	n := &sourceNode{t: t, fs: vfs.NewMem(), memory: ledger.New(1 << 20), mux: http.NewServeMux()}
 	var err error
-	n.env, err = store.NewEnv(store.Options{FS: n.fs, Ledger: n.memory, Memory: 64 << 20, Fatal: func(err error) { t.Error(err) }})
+	n.env, err = store.NewEnv(engine.Options{FS: n.fs, Ledger: n.memory, Memory: 64 << 20, Fatal: func(err error) { t.Error(err) }})
 	n.must(err)
 	woken, closed := wake.New(), make(chan error)
 	db, err := n.env.Open("shard", 0, woken.Raise)
@@ -72,7 +73,7 @@ func (n *sourceNode) checkpoints() (count int) {
 	names, err := n.fs.List("shard")
 	n.must(err)
 	for _, name := range names {
-		if strings.Contains(name, string(store.ForSending)) {
+		if strings.Contains(name, string(engine.ForSending)) {
 			count++
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // serveSettings commits the settings in the body, or an empty entry if it has none, and answers with the reach after that.
@@ -18,7 +19,7 @@ func (s *Server) serveSettings(w http.ResponseWriter, r *http.Request) {
 	if !transport.Number(w, r, "shard", &shard) {
 		return
 	}
-	var record store.Record
+	var rec record.Record
 	body, err := io.ReadAll(io.LimitReader(r.Body, wire.Short))
 	if d, set := wire.NewDecoder(body), new(store.ChangeFeed); err == nil && d.More() {
 		if set.Decode(&d); d.Err() != nil || d.More() {
@@ -32,12 +33,12 @@ func (s *Server) serveSettings(w http.ResponseWriter, r *http.Request) {
 		if !transport.Number(w, r, "epoch", &set.After.Epoch) || !transport.Number(w, r, "seq", &set.After.Seq) {
 			return
 		}
-		record = set
+		rec = set
 		transport.Audit(r.Context(), "feed", "shard", shard, "keep", set.Keep, "keep_values", set.KeepValues, "size", set.Size)
 	}
 	var after replica.Committed
 	if err == nil {
-		after, err = s.replicas.Commit(r.Context(), shard, record)
+		after, err = s.replicas.Commit(r.Context(), shard, rec)
 	}
 	now := changes.Standing{At: after.At}
 	if db := s.replicas.Store(shard); db != nil && err == nil {

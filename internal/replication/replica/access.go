@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // report passes the chain's report on, with the shard's access and ranges.
@@ -73,20 +73,20 @@ func (r *replica) redoSwitches() {
 		return
 	}
 	origin := r.store.Origin()
-	step := store.Switch{Kind: store.Thaw, After: origin.Switches}
+	step := record.Switch{Kind: record.Thaw, After: origin.Switches}
 	if config.LastFrozen || origin.Frozen {
-		step.Kind = store.Freeze
+		step.Kind = record.Freeze
 	}
 	for ; step.After < known; step.After++ {
 		r.proposeSwitch(step)
 	}
 	if r.lacksCessions() {
-		r.proposeSwitch(store.Switch{Kind: store.NoteCessions, After: step.After, Cessions: config.Cessions})
+		r.proposeSwitch(record.Switch{Kind: record.NoteCessions, After: step.After, Cessions: config.Cessions})
 	}
 }
 
 // proposeSwitch lets no write follow until the switch has been applied. An earlier one that is on its way may yet void it.
-func (r *replica) proposeSwitch(step store.Switch) {
+func (r *replica) proposeSwitch(step record.Switch) {
 	resume := r.pause()
 	r.proposeRecord(&step, func(error) { resume() })
 	r.more = true

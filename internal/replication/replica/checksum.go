@@ -5,13 +5,13 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/replication/chain"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // ProposeChecksum has every replica of a shard that this node leads compute a
 // checksum of its state at the returned position. It returns once that entry has committed.
 func (s *Set) ProposeChecksum(ctx context.Context, shard cluster.ShardID) (cluster.Position, error) {
-	after, err := s.Commit(ctx, shard, new(store.ComputeChecksum))
+	after, err := s.Commit(ctx, shard, new(record.ComputeChecksum))
 	return after.At, err
 }
 

@@ -9,7 +9,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/wal"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func TestAnOperatorsRecordWaitsForACrowdedLog(t *testing.T) {
@@ -29,7 +29,7 @@ func TestAnOperatorsRecordWaitsForACrowdedLog(t *testing.T) {
 	defer giveUp()
 	for _, ctx := range []context.Context{impatient, t.Context()} {
 		go func() {
-			_, err := a.Commit(ctx, 0, new(store.ComputeChecksum))
+			_, err := a.Commit(ctx, 0, new(record.ComputeChecksum))
 			ended <- err
 		}()
 	}

@@ -9,6 +9,8 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // MaxPause is the longest that a Pause stops writes. It is too short to make a queue refuse them.
@@ -68,7 +70,7 @@ func (s *Set) Pause(shard cluster.ShardID, limit time.Duration) (*Pause, error) 
 func (p *Pause) Release() { p.replica.inbox.do(p.resume) }
 
 // Cut ends the pause, and captures the shard at an empty entry.
-func (p *Pause) Cut() (capture *store.Capture, err error) {
+func (p *Pause) Cut() (capture *engine.Capture, err error) {
 	if err := p.end(nil, func(db Store) { capture = db.Capture() }); err != nil {
 		return nil, err
 	}
@@ -76,16 +78,16 @@ func (p *Pause) Cut() (capture *store.Capture, err error) {
 }
 
 // Keep ends the pause with an entry at which every replica keeps the shard's state, under a backup's name.
-func (p *Pause) Keep(name string) (outline store.Outline, err error) {
-	if err := p.end(&store.KeepCut{Name: name}, func(db Store) { outline = db.Outline() }); err != nil {
-		return store.Outline{}, err
+func (p *Pause) Keep(name string) (outline engine.Outline, err error) {
+	if err := p.end(&record.KeepCut{Name: name}, func(db Store) { outline = db.Outline() }); err != nil {
+		return engine.Outline{}, err
 	}
 	return outline, nil
 }
 
 // end calls take on the state at a new entry. Since that commits, the state has every write that committed
 // before end was called. Since only empty entries have followed the pause, it has none executed later.
-func (p *Pause) end(record store.Record, take func(Store)) error {
+func (p *Pause) end(rec record.Record, take func(Store)) error {
 	return p.replica.set.asHead(context.Background(), p.replica.shard, func(r *replica, done func(error)) {
 		p.resume()
 		if r.chain != p.chain || r.writes.filled != p.filled {
@@ -93,7 +95,7 @@ func (p *Pause) end(record store.Record, take func(Store)) error {
 			return
 		}
 		p.Arrears = r.store.Arrears()
-		r.proposeRecord(record, func(err error) {
+		r.proposeRecord(rec, func(err error) {
 			if err == nil {
 				take(r.store)
 			}

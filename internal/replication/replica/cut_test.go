@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func TestAPauseIsNotReportedWhileAWriteHasYetToCommit(t *testing.T) {
@@ -36,13 +36,13 @@ func TestOnlyAnEntryWithContentSpoilsACut(t *testing.T) {
 	a := r.start("a")
 	r.open(1, a.as(cluster.Full))
 	r.write(a, "first")
-	for _, record := range []store.Record{nil, &store.Switch{Kind: store.Freeze}} {
+	for _, rec := range []record.Record{nil, &record.Switch{Kind: record.Freeze}} {
 		pause, err := a.Pause(0, MaxPause)
 		r.must(err)
-		_, err = a.Commit(t.Context(), 0, record)
+		_, err = a.Commit(t.Context(), 0, rec)
 		r.must(err)
-		if err := pause.end(nil, func(Store) {}); (err == nil) != (record == nil) {
-			t.Errorf("after the record %v, the cut gave %v", record, err)
+		if err := pause.end(nil, func(Store) {}); (err == nil) != (rec == nil) {
+			t.Errorf("after the record %v, the cut gave %v", rec, err)
 		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/chain"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // host carries out the chain's effects on the real log, store and network.
@@ -49,7 +49,7 @@ func (h host) logEntry(e cluster.Entry) chain.Ticket {
 		h.noteStandInLog(len(e.Payload))
 		return h.issued(h.log.Append(e))
 	}
-	values := store.ValuesToDraft(e.Payload)
+	values := record.ValuesToDraft(e.Payload)
 	if len(values) > 0 && h.level < release.Level3 {
 		e.Sum = 0
 	}

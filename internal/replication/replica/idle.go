@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // longestUnflushed bounds how long an applied entry stays out of the database.
@@ -32,7 +32,7 @@ func (r *replica) tendStore(now time.Duration) {
 		r.store.Flush()
 	}
 	stage := r.store.Origin().Stage
-	inUse := stage == store.Used || stage == store.Restored || stage == store.Empty && (r.awaitsOtherHeads() || r.store.HasFeed())
+	inUse := stage == record.Used || stage == record.Restored || stage == record.Empty && (r.awaitsOtherHeads() || r.store.HasFeed())
 	// Repeated letters would otherwise add entries to a slow chain faster than it commits them.
 	r.writes.ticked = inUse && len(r.writes.proposed) < eagerEntries
 }

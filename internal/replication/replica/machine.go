@@ -13,7 +13,9 @@ import (
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/packs"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // Machine is where the replicas get their time, their threads and their disk. A node has
@@ -111,7 +113,7 @@ type Snapshot interface {
 // Store is as a store.Shard.
 type Store interface {
 	Execute(calls []store.Call, now store.Now, reply func(*store.Call, []byte)) (_ store.Proposal, used int)
-	ExecuteRecord(record store.Record, now store.Now) (store.Proposal, error)
+	ExecuteRecord(record record.Record, now store.Now) (store.Proposal, error)
 	MayExecute() bool
 	Sweeping() bool
 	Arrears() store.Arrears
@@ -145,17 +147,17 @@ type Store interface {
 
 	Apply(e cluster.Entry) bool
 	Applied() cluster.Position
-	Origin() store.Origin
+	Origin() record.Origin
 	Backlog() (_ changes.ArchiveID, behind bool)
-	Locks() store.Locks
+	Locks() record.Locks
 	HasFeed() bool
 	Ranges() cluster.RangeTable
 	Flush()
 	FlushIfNear(logNear bool)
 	Poll()
 	Durable() cluster.Position
-	Outline() store.Outline
-	Capture() *store.Capture
+	Outline() engine.Outline
+	Capture() *engine.Capture
 
 	Damaged() bool
 	Condemn()

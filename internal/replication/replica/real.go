@@ -19,6 +19,7 @@ import (
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 // claimPatience is how long a joiner holds a snapshot's stream open while it waits for space.
@@ -57,9 +58,9 @@ func (r Real) Machine() (Machine, error) {
 }
 
 func (r Real) findFolders() (shards []cluster.ShardID, _ error) {
-	names, err := store.ShardFolders.List(r.FS, r.Dir)
+	names, err := engine.ShardFolders.List(r.FS, r.Dir)
 	for _, name := range names {
-		if id := store.ShardFolders.Number(name); id < r.Shards {
+		if id := engine.ShardFolders.Number(name); id < r.Shards {
 			shards = append(shards, cluster.ShardID(id))
 		}
 	}
@@ -162,7 +163,7 @@ func (s *realStores) Stage(ctx context.Context, shard cluster.ShardID, source cl
 	return realSnapshot{staged}, nil
 }
 
-type realSnapshot struct{ *store.Snapshot }
+type realSnapshot struct{ *engine.Snapshot }
 
 func (s realSnapshot) At() cluster.Position   { return s.Position }
 func (s realSnapshot) Replace(db Store) error { return db.(*store.Shard).Install(s.Snapshot) }

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 var errDeposed = errors.New("the node stopped being the head before the entry committed")
@@ -59,9 +59,9 @@ func (s *Set) CheckHead(shard cluster.ShardID) error {
 // proposeRecord has a leading head log an entry of one record, or an empty one if that is nil. It calls then with nil when
 // the entry is the last one applied, or with an error if the store refuses the record or the replica steps down first.
 // The log must have room, unless the entries are tiny and as few as the epochs.
-func (r *replica) proposeRecord(record store.Record, then func(error)) {
+func (r *replica) proposeRecord(rec record.Record, then func(error)) {
 	shortage, _ := r.headLimits()
-	entry, err := r.store.ExecuteRecord(record, r.beginEntry(shortage))
+	entry, err := r.store.ExecuteRecord(rec, r.beginEntry(shortage))
 	if err != nil {
 		then(err)
 		return
@@ -72,16 +72,16 @@ func (r *replica) proposeRecord(record store.Record, then func(error)) {
 // Committed is a shard's state just after an entry.
 type Committed struct {
 	At     cluster.Position
-	Origin store.Origin
+	Origin record.Origin
 	Ranges cluster.RangeTable
-	Locks  store.Locks
+	Locks  record.Locks
 }
 
 // Commit logs a record, or an empty entry for nil, on a shard that this node leads, and waits until it is applied.
-func (s *Set) Commit(ctx context.Context, shard cluster.ShardID, record store.Record) (Committed, error) {
+func (s *Set) Commit(ctx context.Context, shard cluster.ShardID, rec record.Record) (Committed, error) {
 	var after Committed
 	err := s.asHead(ctx, shard, func(r *replica, done func(error)) {
-		r.proposeRecord(record, func(err error) {
+		r.proposeRecord(rec, func(err error) {
 			if err == nil {
 				after = Committed{r.store.Applied(), r.store.Origin(), r.store.Ranges(), r.store.Locks()}
 				r.reportAccess()

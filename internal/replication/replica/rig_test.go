@@ -29,6 +29,7 @@ import (
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 // patience ends a test that hangs. It is no measure of speed.
@@ -119,7 +120,7 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 	log, err := wal.Open(wal.Options{FS: r.disk, Rounds: pool, Dir: filepath.Join(shards, "..", "log"), SizeCap: 64 << 20, FlushAfter: 32 << 20, Fatal: cancel})
 	r.must(err)
 	memory := ledger.New(int64(r.floor))
-	stores, err := store.NewEnv(store.Options{FS: fs, Ledger: memory, Memory: 64 << 20, Fatal: cancel})
+	stores, err := store.NewEnv(engine.Options{FS: fs, Ledger: memory, Memory: 64 << 20, Fatal: cancel})
 	r.must(err)
 	r.runs++
 	readLog := func(shard cluster.ShardID, span cluster.Span) ([]cluster.Entry, error) {

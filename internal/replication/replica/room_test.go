@@ -15,7 +15,8 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/storage/space"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 const testDiskSize = 1 << 40
@@ -32,7 +33,7 @@ func (d imaginedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // account tells the replicas nothing, so a test calls Measured itself.
 func (n *testNode) account(ctx context.Context) *space.Account {
-	a := space.New(ctx, space.Options{FS: imaginedDisk{vfs.NewMem(), n}, Dir: "node", IsTable: store.IsTable, Logger: slog.New(slog.DiscardHandler)})
+	a := space.New(ctx, space.Options{FS: imaginedDisk{vfs.NewMem(), n}, Dir: "node", IsTable: engine.IsTable, Logger: slog.New(slog.DiscardHandler)})
 	n.rig.must(a.Start(space.Books{
 		Survey: func() space.Survey { return space.Survey{} }, Unwritten: func() int64 { return 0 }, Measured: func(*cluster.Disk) {},
 	}))
@@ -54,7 +55,7 @@ func TestAHeadFollowsTheDiskOfEveryMember(t *testing.T) {
 	standIn.Measured(&cluster.Disk{State: cluster.DiskFull})
 	r.open(2, a.as(cluster.Full), b.as(cluster.Joiner), standIn.as(cluster.StandIn))
 	refused("second", "c")
-	if _, err := a.Commit(t.Context(), 0, new(store.BeginRestore)); err == nil || !strings.Contains(err.Error(), "is full") {
+	if _, err := a.Commit(t.Context(), 0, new(record.BeginRestore)); err == nil || !strings.Contains(err.Error(), "is full") {
 		t.Fatalf("a restore got %v", err)
 	}
 	client.expect(client.call(commit("delete", wire.Op{Code: wire.OpDelete, Key: []byte("key")})), wire.Applied)
@@ -206,7 +207,7 @@ func TestAnUnreadableCopyMakesWayOnlyIfThatIsEnough(t *testing.T) {
 	})
 	a.stop()
 	r.disk = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && store.IsTable(op.Path) {
+		if op.Kind == errorfs.OpFileReadAt && engine.IsTable(op.Path) {
 			return syscall.EIO
 		}
 		return nil

@@ -17,6 +17,7 @@ import (
 	"example.com/catena/internal/dispatch/consume"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 const (
@@ -75,7 +76,7 @@ func (p *pass) readFrom(ctx context.Context, since int64) error {
 }
 
 // ownParts returns those that may be of a commit which the shard has lost.
-func (p *pass) ownParts(pages []changes.Page) (parts []store.GuestPart, err error) {
+func (p *pass) ownParts(pages []changes.Page) (parts []record.GuestPart, err error) {
 	for i := range pages {
 		err = cmp.Or(err, changes.Each(pages[i].Records, func(r *changes.Record) {
 			if part, is := p.check.PartIn(r); is {
@@ -86,7 +87,7 @@ func (p *pass) ownParts(pages []changes.Page) (parts []store.GuestPart, err erro
 	return parts, err
 }
 
-func (p *pass) adoptAll(ctx context.Context, parts []store.GuestPart) error {
+func (p *pass) adoptAll(ctx context.Context, parts []record.GuestPart) error {
 	if p.check.Refillable {
 		p.Replicas.NoteCheck(p.shard, "it stays empty for a refill, until a call or a backup needs it while it is not frozen")
 		now, err := p.awaitShard(ctx, p.shard, func(check *store.Check) bool { return !check.Refillable })
@@ -101,7 +102,7 @@ func (p *pass) adoptAll(ctx context.Context, parts []store.GuestPart) error {
 	return parallel.Do(ctx, len(parts), atOnce, func(ctx context.Context, i int) error { return p.adopt(ctx, &parts[i]) })
 }
 
-func (p *pass) adopt(ctx context.Context, part *store.GuestPart) (err error) {
+func (p *pass) adopt(ctx context.Context, part *record.GuestPart) (err error) {
 	var answer wire.Outcome
 	if part.Named {
 		if answer, err = p.call(ctx, part.Question()); err != nil {

@@ -68,7 +68,7 @@ type Message struct {
 	Edge, Earliest int64
 	// Inherited is above every version that a restore has brought to the source. It is zero below level 2.
 	Inherited wire.Version
-	// Resumed, Lost and Copied are as in store.Carried, and zero below level 2.
+	// Resumed, Lost and Copied are as in record.Carried, and zero below level 2.
 	Resumed, Lost, Copied int64
 	// Body has changes, or the feed's settings in an Offer, a text in a Refusal, and a Standing in a Table.
 	Body []byte

@@ -8,28 +8,29 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func TestALateThawDoesNotUndoAFreeze(t *testing.T) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "shard")
 	r.write(add("gold", 5))
-	take := func(want cluster.Access, kind SwitchKind, after uint64) {
+	take := func(want cluster.Access, kind record.SwitchKind, after uint64) {
 		t.Helper()
-		step := Switch{Kind: kind, After: after}
+		step := record.Switch{Kind: kind, After: after}
 		r.commitRecords(&step)
-		if r.chill(); r.Access() != want || r.Origin().Stage != Used {
+		if r.chill(); r.Access() != want || r.Origin().Stage != record.Used {
 			t.Fatalf("after %+v the origin is %+v; want the access %q", step, r.Origin(), want)
 		}
 	}
-	take(cluster.Frozen, Freeze, 0)
+	take(cluster.Frozen, record.Freeze, 0)
 	// A thaw reads the count and is held up, and a second freeze overtakes it.
-	take(cluster.Frozen, Freeze, 1)
-	take(cluster.Frozen, Thaw, 1)
+	take(cluster.Frozen, record.Freeze, 1)
+	take(cluster.Frozen, record.Thaw, 1)
 	if o := r.write(add("gold", 1)); o.Status != wire.Retryable || o.Reason != wire.ReasonFrozen {
 		t.Errorf("a write gave %+v", o)
 	}
-	take(cluster.Unrestricted, Thaw, 2)
-	take(cluster.Unrestricted, Freeze, 2)
+	take(cluster.Unrestricted, record.Thaw, 2)
+	take(cluster.Unrestricted, record.Freeze, 2)
 	if o := r.write(add("gold", 1)); o.Status != wire.Applied || o.Counters[0] != 6 {
 		t.Errorf("after the thaw a write gave %+v", o)
 	}
@@ -40,16 +41,16 @@ func TestNoIDGrowsTooOldDuringAFreeze(t *testing.T) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "shard")
 	lost := commitAt(r.clock.Wall, 1<<40, add("gold", 1))
 	r.write(add("gold", 5))
-	r.commitRecords(&Switch{Kind: Freeze})
+	r.commitRecords(&record.Switch{Kind: record.Freeze})
 	for range 3 {
 		r.pass(r.clock.Window)
 		if o := r.outcome(lost); o.Status != wire.Retryable || o.Reason != wire.ReasonFrozen {
 			t.Fatalf("during the freeze the ID gave %+v", o)
 		}
 	}
-	r.commitRecords(&Switch{Kind: Thaw, After: 1})
-	if o := r.outcome(lost); o.Status != wire.TooOld || r.applied.horizon.Edge <= ids.TimeOf(lost.Expiring[:]) {
-		t.Errorf("after the thaw it gave %+v, and the edge is %v", o, r.applied.horizon.Edge)
+	r.commitRecords(&record.Switch{Kind: record.Thaw, After: 1})
+	if o := r.outcome(lost); o.Status != wire.TooOld || r.applied.Horizon.Edge <= ids.TimeOf(lost.Expiring[:]) {
+		t.Errorf("after the thaw it gave %+v, and the edge is %v", o, r.applied.Horizon.Edge)
 	}
 }
 
@@ -57,20 +58,20 @@ func TestATakeBackEndsOnlyThePromotionThatItNames(t *testing.T) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "shard")
 	first, second := cluster.Cessions{{To: "a/1"}}, cluster.Cessions{{To: "a/2"}}
 	for i, c := range []struct {
-		kind SwitchKind
+		kind record.SwitchKind
 		news cluster.Cessions
 		want cluster.Access
 	}{
-		{NoteCessions, first, cluster.Ceded},
-		{Thaw, nil, cluster.Ceded},
-		{NoteCessions, first.TakenBack(), cluster.Frozen},
-		{Thaw, nil, cluster.Unrestricted},
-		{NoteCessions, first, cluster.Unrestricted},
-		{NoteCessions, second, cluster.Ceded},
-		{NoteCessions, first.TakenBack(), cluster.Ceded},
-		{NoteCessions, second.TakenBack(), cluster.Frozen},
+		{record.NoteCessions, first, cluster.Ceded},
+		{record.Thaw, nil, cluster.Ceded},
+		{record.NoteCessions, first.TakenBack(), cluster.Frozen},
+		{record.Thaw, nil, cluster.Unrestricted},
+		{record.NoteCessions, first, cluster.Unrestricted},
+		{record.NoteCessions, second, cluster.Ceded},
+		{record.NoteCessions, first.TakenBack(), cluster.Ceded},
+		{record.NoteCessions, second.TakenBack(), cluster.Frozen},
 	} {
-		r.commitRecords(must(DecodeStep(EncodeStep(&Switch{c.kind, uint64(i), c.news}, r.clock.Wall))))
+		r.commitRecords(must(record.DecodeStep(record.EncodeStep(&record.Switch{Kind: c.kind, After: uint64(i), Cessions: c.news}, r.clock.Wall))))
 		if r.chill(); r.Access() != c.want {
 			t.Fatalf("after step %d the origin is %+v; want the access %q", i, r.Origin(), c.want)
 		}

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
-func (o *office) adopts(row *Row) {
+func (o *office) adopts(row *record.Row) {
 	o.t.Helper()
 	value := row.Value
 	o.answersWith(wire.Applied, "an import", &wire.Request{Kind: wire.KindAdoptID, Partition: row.Partition, Name: row.Name, Verdict: &value})
@@ -19,8 +21,8 @@ func (o *office) adopts(row *Row) {
 func (o *office) exported(t *testing.T) *office {
 	target, c := newOffice(t), o.Capture()
 	target.clock = o.clock
-	adopt := func(row *Row, _ Cursor) error { target.adopts(row); return nil }
-	check(t, c.Scan(Selection{KeysOnly: true, OnlyNamed: true, Named: true, Marks: true, Traces: true}, Cursor{}, Visitor{Record: adopt, Interrupt: func() {}}))
+	adopt := func(row *record.Row, _ engine.Cursor) error { target.adopts(row); return nil }
+	check(t, c.Scan(engine.Selection{KeysOnly: true, OnlyNamed: true, Named: true, Marks: true, Traces: true}, engine.Cursor{}, engine.Visitor{Record: adopt, Interrupt: func() {}}))
 	check(t, c.Discard())
 	return target
 }
@@ -35,16 +37,16 @@ func TestAnExportHasTheTracesOfNamedIDs(t *testing.T) {
 
 func TestAnExportHasStandIns(t *testing.T) {
 	o, copied := newOffice(t), commitAt(startClock.Wall, 1, add("gold", 1))
-	row := StandIn(copied.Partition, copied.Expiring[:], nil, time.Hour)
-	o.commitRecords(&namedID{copied.Partition, row.Key, row.Value})
+	row := record.StandIn(copied.Partition, copied.Expiring[:], nil, time.Hour)
+	o.commitRecords(&record.NamedID{Partition: copied.Partition, Name: row.Key, Verdict: row.Value})
 	o.exported(t).answersWith(wire.TooOld, "the retry of a copied ID", copied)
 }
 
 func TestAnImportTakesTheTimeOfALossUnderRelease07(t *testing.T) {
 	b := newBranches(t)
 	b.wait(2 * time.Hour)
-	lost := binary.AppendUvarint(bytes.Clone(lossVerdict), uint64(clockAt(startClock.Wall)+1))
-	b.home.adopts(&Row{NamedIDRow, []byte("p"), []byte("a loss"), wire.Value{Kind: wire.Bytes, Bytes: lost}})
+	lost := binary.AppendUvarint(bytes.Clone(record.LossVerdict), uint64(record.ClockAt(startClock.Wall)+1))
+	b.home.adopts(&record.Row{Kind: record.NamedIDRow, Partition: []byte("p"), Name: []byte("a loss"), Value: wire.Value{Kind: wire.Bytes, Bytes: lost}})
 	if status := b.update("runner-up"); status != wire.TooOld {
 		t.Errorf("a call from before the loss got the status %d", status)
 	}
@@ -57,7 +59,7 @@ func TestAnExportHasTheTraceOfAPartThatItSettles(t *testing.T) {
 	}
 	// The guest has yet to hear of the decision.
 	home, guest := b.home.Capture(), b.guest.Capture()
-	settlements := must(Settle([][]byte{home.Pending, guest.Pending}, nil))
+	settlements := must(record.Settle([][]byte{home.Pending, guest.Pending}, nil))
 	check(t, home.Discard())
 	check(t, guest.Discard())
 	b.guest = b.guest.exported(t)

@@ -169,7 +169,7 @@ func BenchmarkFollower(b *testing.B) {
 		size := 0
 		n.measure(b, "trade",
 			func(r *replica, _ []Call) {
-				payload = n.market.entry(payload[:0], r.applied.version, r.clock.Wall)
+				payload = n.market.entry(payload[:0], r.applied.Version, r.clock.Wall)
 				size += len(payload)
 			},
 			func(r *replica, _ []Call) {

@@ -14,11 +14,12 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // rowFields has the fields of all that comes from another cluster, by their levels. One above level 1 needs a row in rowsOfLevel2.
 var rowFields = map[reflect.Type][release.Highest + 1]string{
-	reflect.TypeFor[Row]():            {"Kind Partition Name Value"},
+	reflect.TypeFor[record.Row]():     {"Kind Partition Name Value"},
 	reflect.TypeFor[wire.Value]():     {"Kind Version Bytes Counter", "Deadline"},
 	reflect.TypeFor[cross.Hold]():     {1: "Name Ticket Age Partition Label Follows Room Uses Effects Notes", 2: "Life"},
 	reflect.TypeFor[cross.Use]():      {1: "Mode Ranged Key End Amount"},
@@ -28,23 +29,25 @@ var rowFields = map[reflect.Type][release.Highest + 1]string{
 	reflect.TypeFor[changes.Change](): {1: "Space Key Prefix Value Omitted Note"},
 }
 
-func rowsOfLevel2() map[string]Row {
+func rowsOfLevel2() map[string]record.Row {
 	partition, id := []byte("p"), uuidAt(startClock.Wall, 1)
-	named := func(v wire.Value) Row { return Row{NamedIDRow, partition, MarkName(nil), v} }
-	hold := func(encoded []byte) Row {
-		return Row{HoldRow, partition, encoded[:len(cross.Name{})], wire.Value{Kind: wire.Bytes, Bytes: encoded}}
+	named := func(v wire.Value) record.Row {
+		return record.Row{Kind: record.NamedIDRow, Partition: partition, Name: record.MarkName(nil), Value: v}
+	}
+	hold := func(encoded []byte) record.Row {
+		return record.Row{Kind: record.HoldRow, Partition: partition, Name: encoded[:len(cross.Name{})], Value: wire.Value{Kind: wire.Bytes, Bytes: encoded}}
 	}
 	held := cross.Hold{
 		Ticket: 1, Partition: partition, Life: cross.Life{Began: 1},
 		Label: cross.LabelOf(&wire.Request{Name: []byte("order")}, [][]byte{[]byte("home"), partition}),
 	}
-	return map[string]Row{
+	return map[string]record.Row{
 		"Life":       hold(held.Append(nil)),
-		"a lock":     hold(cross.EncodeLock(partition, firstLockTicket, 0, Lock{}.append(nil))),
-		"a trace":    named(namedTrace(held.Life)),
-		"a mark":     named(markValue(ids.Erasure(clockAt(startClock.Wall)))),
-		"an undoing": named(Tombstone(partition, id[:], time.Hour).Value),
-		"a stand-in": named(StandIn(partition, id[:], nil, time.Hour).Value),
+		"a lock":     hold(cross.EncodeLock(partition, record.FirstLockTicket, 0, record.Lock{}.Append(nil))),
+		"a trace":    named(record.NamedTrace(held.Life)),
+		"a mark":     named(record.MarkValue(ids.Erasure(record.ClockAt(startClock.Wall)))),
+		"an undoing": named(record.Tombstone(partition, id[:], time.Hour).Value),
+		"a stand-in": named(record.StandIn(partition, id[:], nil, time.Hour).Value),
 	}
 }
 
@@ -66,10 +69,10 @@ func TestAShardTakesTheForeignRowsOfLevel2(t *testing.T) {
 		if row.Needs() != release.Level2 {
 			t.Errorf("%s needs level %d", name, row.Needs())
 		}
-		space := map[RowKind]byte{NamedIDRow: NamedIDSpace, HoldRow: HoldSpace}[row.Kind]
-		record := changes.Record{Cause: changes.Internal, Partition: row.Partition, Changes: []changes.Change{{Space: space, Key: row.Name, Value: row.Value}}}
-		for _, step := range []Record{&LoadRows{Rows: row.Append(nil)}, &Replay{Records: new(changes.Run).Append(nil, 1, 0, record.AppendBody(nil))}} {
-			r.commitRecords(must(DecodeStep(EncodeStep(step, r.clock.Wall))))
+		space := map[record.RowKind]byte{record.NamedIDRow: record.NamedIDSpace, record.HoldRow: record.HoldSpace}[row.Kind]
+		rec := changes.Record{Cause: changes.Internal, Partition: row.Partition, Changes: []changes.Change{{Space: space, Key: row.Name, Value: row.Value}}}
+		for _, step := range []record.Record{&record.LoadRows{Rows: row.Append(nil)}, &record.Replay{Records: new(changes.Run).Append(nil, 1, 0, rec.AppendBody(nil))}} {
+			r.commitRecords(must(record.DecodeStep(record.EncodeStep(step, r.clock.Wall))))
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/store/rows"
 	"example.com/catena/internal/storage/txn"
 )
@@ -72,23 +73,23 @@ type request struct {
 // id returns the space and the bytes of a write's ID.
 func (r *request) id() (rows.Space, []byte) {
 	if len(r.Name) > 0 {
-		return spaceNamed, r.Name
+		return record.SpaceNamed, r.Name
 	}
-	return spaceTimely, r.Expiring[:]
+	return record.SpaceTimely, r.Expiring[:]
 }
 
 // scratch is the working space of one batch. It is pooled, so an idle shard has none.
 type scratch struct {
 	requests         []request
 	ops              []wire.Op
-	changes          []change
+	changes          []record.Change
 	hashes, idHashes []uint64
 	reply            []byte
-	feedRoom         feedRoom
+	feedRoom         record.FeedRoom
 	gathered         []byte
 	executor         txn.Executor
 	view             view
-	reader           entryReader
+	reader           record.Reader
 	crossScratch
 }
 
@@ -97,11 +98,11 @@ var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 func takeScratch() *scratch { return scratchPool.Get().(*scratch) }
 
 func (w *scratch) release() {
-	if w.view, w.reader = (view{}), (entryReader{}); cap(w.reply) > fullEntry {
+	if w.view, w.reader = (view{}), (record.Reader{}); cap(w.reply) > record.FullEntry {
 		w.reply = nil
 	}
 	w.crossScratch.shrink()
-	w.feedRoom.shrink()
+	w.feedRoom.Shrink()
 	w.executor.Noting = false
 	scratchPool.Put(w)
 }
@@ -130,7 +131,7 @@ func (s *Shard) prepare(w *scratch, calls []Call, reads bool) {
 			w.hashes = append(w.hashes, r.partition.Hash(rows.Data, r.ops[j].Key))
 		}
 		if !reads && len(r.Name) == 0 {
-			w.idHashes = append(w.idHashes, r.partition.Hash(spaceTimely, r.Expiring[:]))
+			w.idHashes = append(w.idHashes, r.partition.Hash(record.SpaceTimely, r.Expiring[:]))
 		}
 	}
 	if shards == 0 {
@@ -139,8 +140,8 @@ func (s *Shard) prepare(w *scratch, calls []Call, reads bool) {
 	s.ids.Touch(w.idHashes)
 	s.rows.Touch(w.hashes)
 	if !reads {
-		s.overlay.touch(w.hashes)
-		s.overlay.touch(w.idHashes)
+		s.overlay.Touch(w.hashes)
+		s.overlay.Touch(w.idHashes)
 	}
 }
 
@@ -148,7 +149,7 @@ func (s *Shard) parse(w *scratch, r *request, call *Call, read bool, shards int)
 	if shards == 0 {
 		return errUnavailable
 	}
-	state := &s.overlay.meta
+	state := &s.overlay.Meta
 	if read {
 		state = &s.applied
 	}
@@ -262,7 +263,7 @@ func (s *Shard) runCall(w *scratch, call *Call, r *request, run func(*request) e
 	}
 	err := run(r)
 	if r.Kind == wire.KindRead && (err == nil || isPassing(err)) {
-		return cmp.Or(call.reserve(&s.env.ledger.Reads, len(w.reply)), err)
+		return cmp.Or(call.reserve(&s.env.Ledger.Reads, len(w.reply)), err)
 	}
 	return err
 }
@@ -292,7 +293,7 @@ func (s *Shard) Read(calls []Call, reply func(*Call, []byte)) (used, work int) {
 		if err := s.checkHolds(w, r); err != nil {
 			return err
 		}
-		w.reply, err = w.executor.Read(w.reply[:0], &w.view, r.ops[:r.guards], r.ops[r.guards:], s.applied.version)
+		w.reply, err = w.executor.Read(w.reply[:0], &w.view, r.ops[:r.guards], r.ops[r.guards:], s.applied.Version)
 		return err
 	}
 	return s.serve(w, calls, true, run, func() bool { return false }, reply)

@@ -10,6 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func TestACaptureIsNotRemovedWhileItIsMade(t *testing.T) {
@@ -37,8 +40,8 @@ func TestACaptureIsNotRemovedWhileItIsMade(t *testing.T) {
 	time.AfterFunc(200*time.Millisecond, func() { close(resume) })
 	check(t, <-discarded)
 	check(t, <-closed)
-	if capture.err != nil {
-		t.Errorf("the checkpoint failed: %v", capture.err)
+	if capture.Err != nil {
+		t.Errorf("the checkpoint failed: %v", capture.Err)
 	}
 }
 
@@ -52,16 +55,16 @@ func TestAScanOfACaptureGoesOnAfterAnyRecord(t *testing.T) {
 	}
 	capture := r.Capture()
 	defer func() { check(t, capture.Discard()) }()
-	scan := func(from Cursor) (records []string, places []Cursor) {
-		note := func(r *Row, place Cursor) error {
+	scan := func(from engine.Cursor) (records []string, places []engine.Cursor) {
+		note := func(r *record.Row, place engine.Cursor) error {
 			records, places = append(records, string(r.Append(nil))), append(places, place.Clone())
 			return nil
 		}
-		check(t, capture.Scan(Selection{}, from, Visitor{Record: note, Interrupt: func() {}}))
+		check(t, capture.Scan(engine.Selection{}, from, engine.Visitor{Record: note, Interrupt: func() {}}))
 		return records, places
 	}
-	all, places := scan(Cursor{})
-	if len(all) != 2*writes || !slices.ContainsFunc(places, func(c Cursor) bool { return c.Records == 3 }) {
+	all, places := scan(engine.Cursor{})
+	if len(all) != 2*writes || !slices.ContainsFunc(places, func(c engine.Cursor) bool { return c.Records == 3 }) {
 		t.Fatalf("the scan has passed %v", places)
 	}
 	for i, place := range places {

@@ -9,7 +9,9 @@ import (
 
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/storage/move"
+	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // fate says what becomes of a field of the meta when rows go to another shard. Any text but inCarried says how else it gets there, or why it need not.
@@ -21,55 +23,55 @@ const (
 )
 
 var fates = map[string]fate{
-	"shard":     {ownField, ownField, ownField, ownField},
-	"position":  {ownField, ownField, ownField, ownField},
-	"issuer":    {ownField, ownField, ownField, ownField},
-	"locks":     {ownField, ownField, ownField, ownField},
-	"moves":     {ownField, ownField, ownField, ownField},
-	"level":     {"one is in force for both", "the manifest has it", "as its backup", "each line says what it needs"},
-	"origin":    {"a frozen or restoring shard moves nothing", ownField, ownField, ownField},
-	"ranges":    {"the move changes both tables", "rows are routed anew", "rows are routed anew", "rows are routed anew"},
-	"feed":      {"the offer has the settings, and records stay", "it starts anew", "it starts anew", "it starts anew"},
-	"pending":   {"with the release", "as rows", "as rows and records", "settled in the lines"},
-	"version":   {inCarried, inCarried, "as its backup, and with each record", "rows get new ones"},
-	"time":      {inCarried, inCarried, "as its backup, and with each step", "deadlines are absolute"},
-	"horizon":   {inCarried, inCarried, "as its backup, and with each step", "it has no expiring IDs"},
-	"earliest":  {inCarried, inCarried, "as its backup, and with each mark", "as BareEarliestCallRow"},
-	"inherited": {inCarried, inCarried, "as its backup", "it has no holds"},
-	"copied":    {inCarried, "with each stand-in", "with each stand-in", "with each stand-in"},
-	"lost":      {inCarried, inCarried, "as its backup, and with each trace", "it has only checked shards, with their traces"},
-	"resumed":   {inCarried, "the restore sets it", "the restore sets it", "deadlines are absolute"},
+	"Shard":     {ownField, ownField, ownField, ownField},
+	"Position":  {ownField, ownField, ownField, ownField},
+	"Issuer":    {ownField, ownField, ownField, ownField},
+	"Locks":     {ownField, ownField, ownField, ownField},
+	"Moves":     {ownField, ownField, ownField, ownField},
+	"Level":     {"one is in force for both", "the manifest has it", "as its backup", "each line says what it needs"},
+	"Origin":    {"a frozen or restoring shard moves nothing", ownField, ownField, ownField},
+	"Ranges":    {"the move changes both tables", "rows are routed anew", "rows are routed anew", "rows are routed anew"},
+	"Feed":      {"the offer has the settings, and records stay", "it starts anew", "it starts anew", "it starts anew"},
+	"Pending":   {"with the release", "as rows", "as rows and records", "settled in the lines"},
+	"Version":   {inCarried, inCarried, "as its backup, and with each record", "rows get new ones"},
+	"Time":      {inCarried, inCarried, "as its backup, and with each step", "deadlines are absolute"},
+	"Horizon":   {inCarried, inCarried, "as its backup, and with each step", "it has no expiring IDs"},
+	"Earliest":  {inCarried, inCarried, "as its backup, and with each mark", "as BareEarliestCallRow"},
+	"Inherited": {inCarried, inCarried, "as its backup", "it has no holds"},
+	"Copied":    {inCarried, "with each stand-in", "with each stand-in", "with each stand-in"},
+	"Lost":      {inCarried, inCarried, "as its backup, and with each trace", "it has only checked shards, with their traces"},
+	"Resumed":   {inCarried, "the restore sets it", "the restore sets it", "deadlines are absolute"},
 }
 
 func TestEachPathKeepsWhatItIsSaidTo(t *testing.T) {
-	later := clockAt(startClock.Wall) + ids.MarkLife
-	source := meta{level: release.Highest, version: 900, time: later, horizon: ids.Horizon{Edge: 800}, earliest: later - 1, inherited: 700, resumed: 500, copied: 400, lost: loss{before: 300}}
+	later := record.ClockAt(startClock.Wall) + ids.MarkLife
+	source := record.Meta{Level: release.Highest, Version: 900, Time: later, Horizon: ids.Horizon{Edge: 800}, Earliest: later - 1, Inherited: 700, Resumed: 500, Copied: 400, Lost: record.Loss{Before: 300}}
 
-	acquire, moved := Move{Message: move.Message{Verb: move.Acquire, From: 1}}, meta{level: release.Highest}
-	source.carried().putIn(&acquire.Message)
-	header := entryHeader{level: release.Highest}
-	var reader entryReader
-	check(t, reader.open(header.appendRecord(header.append(nil), &acquire, 1), &moved))
-	must(reader.next(nil))
+	acquire, moved := record.Move{Message: move.Message{Verb: move.Acquire, From: 1}}, record.Meta{Level: release.Highest}
+	source.Carried().PutIn(&acquire.Message)
+	header := record.Header{Level: release.Highest}
+	var reader record.Reader
+	check(t, reader.Open(header.AppendRecord(header.Append(nil), &acquire, 1), &moved))
+	must(reader.Next(nil))
 
-	var stored Summary
-	check(t, json.Unmarshal(must(json.Marshal(Summary{Carried: source.carried()})), &stored))
+	var stored engine.Summary
+	check(t, json.Unmarshal(must(json.Marshal(engine.Summary{Carried: source.Carried()})), &stored))
 	restored := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
-	restored.commitRecords(must(DecodeStep(EncodeStep(stored.Join(Carried{}).BeginRestore(), startClock.Wall))))
+	restored.commitRecords(must(record.DecodeStep(record.EncodeStep(stored.Join(record.Carried{}).BeginRestore(), startClock.Wall))))
 
-	bound := func(m meta, name string) int64 {
+	bound := func(m record.Meta, name string) int64 {
 		field := reflect.ValueOf(m).FieldByName(name)
 		if field.Kind() == reflect.Struct {
 			field = field.Field(0)
 		}
 		return field.Convert(reflect.TypeFor[int64]()).Int()
 	}
-	for _, field := range reflect.VisibleFields(reflect.TypeFor[meta]()) {
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[record.Meta]()) {
 		f := fates[field.Name]
 		if min(f.move, f.backup, f.archive, f.export) == "" {
 			t.Errorf("the field %s has no stated fate on some path", field.Name)
 		}
-		for path, target := range map[string]meta{"move": moved, "backup": restored.applied} {
+		for path, target := range map[string]record.Meta{"move": moved, "backup": restored.applied} {
 			if path == "move" && f.move != inCarried || path == "backup" && f.backup != inCarried {
 				continue
 			}

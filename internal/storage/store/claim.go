@@ -81,7 +81,7 @@ func (s *Shard) awaitMemory(call *Call, r *request) {
 			s.keepTurn(call.long, r)
 		}
 	}
-	c, growth, d := call.claim, growthOnWait, s.database()
+	c, growth, d := call.claim, growthOnWait, s.Database()
 	if !call.lacksMemory() {
 		call.Lease().Release()
 		c, growth = call.votes, 1
@@ -89,12 +89,12 @@ func (s *Shard) awaitMemory(call *Call, r *request) {
 	c.Release()
 	c.awaited, c.lacking = growth*c.lacking, 0
 	parked := []Call{s.keep(call, r, newFetch(nil, 0))}
-	if !d.enter() {
+	if !d.Enter() {
 		s.handBack(parked, false)
 		return
 	}
 	go func() {
-		defer d.leave()
-		s.handBack(parked, c.Await(d.context(), c.awaited) == nil)
+		defer d.Leave()
+		s.handBack(parked, c.Await(d.Context(), c.awaited) == nil)
 	}()
 }

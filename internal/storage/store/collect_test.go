@@ -20,7 +20,7 @@ func (r *replica) awaitPacksBelow(limit int) {
 	r.t.Helper()
 	for deadline := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
 		size := 0
-		for _, table := range must(r.database().disk.Tables([]byte{packs.Space}, []byte{0xff})) {
+		for _, table := range must(r.Database().Disk.Tables([]byte{packs.Space}, []byte{0xff})) {
 			size += int(table.Size)
 		}
 		if size < limit {
@@ -55,7 +55,7 @@ func TestDeadSavesAreCollectedWhenTheDiskFillsWithoutAFlush(t *testing.T) {
 	t.Parallel()
 	var full atomic.Bool
 	e := newEnv(t, vfs.NewMem(), 64<<20)
-	e.disk.LimitMerges(func(int64) bool { return !full.Load() })
+	e.Disk.LimitMerges(func(int64) bool { return !full.Load() })
 	r, s := openReplica(t, e, "shard"), saves{}
 	for round := range 8 {
 		for player := range 100 {

@@ -16,6 +16,8 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // filled returns a replica on real files, with one table of many blocks and nothing in memory.
@@ -49,8 +51,8 @@ func TestHarmToACheckpointCondemnsNoDatabase(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := filled(t, fs)
 			c := r.Capture()
-			check(t, c.await())
-			check(t, harm(c.dir))
+			check(t, c.Await())
+			check(t, harm(c.Dir))
 			if err := scanCapture(c); err == nil || r.Damaged() {
 				t.Fatalf("the scan ended with %v, and damaged is %v", err, r.Damaged())
 			}
@@ -62,7 +64,7 @@ func TestACheckpointThatIsRemovedWhileItIsMadeCondemnsNoDatabase(t *testing.T) {
 	var r *replica
 	r = filled(t, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpLink && disk.HoldsData(op.Path) {
-			return vfs.Default.RemoveAll(fileIn(r.dir, IsCopy))
+			return vfs.Default.RemoveAll(fileIn(r.dir, engine.IsCopy))
 		}
 		return nil
 	})))
@@ -74,7 +76,7 @@ func TestACheckpointThatIsRemovedWhileItIsMadeCondemnsNoDatabase(t *testing.T) {
 func TestACheckpointFindsTheDamageOfItsDatabase(t *testing.T) {
 	for _, prefix := range []string{"MANIFEST", "OPTIONS", "0"} {
 		r := filled(t, vfs.Default)
-		check(t, vfs.Default.Remove(fileIn(r.database().dir, func(name string) bool { return strings.HasPrefix(name, prefix) })))
+		check(t, vfs.Default.Remove(fileIn(r.Database().Dir, func(name string) bool { return strings.HasPrefix(name, prefix) })))
 		if _, err := r.trySnapshot(); err == nil || !r.Damaged() {
 			t.Errorf("without %s* the snapshot ended with %v, and damaged is %v", prefix, err, r.Damaged())
 		}
@@ -85,17 +87,17 @@ func TestAnOpenTableThatIsCutShortCostsOnlyItsShard(t *testing.T) {
 	r := filled(t, vfs.Default)
 	// This has both readers open the table.
 	r.get(string(keyNumber(0)))
-	check(t, r.database().disk.Read(func(reader *disk.Reader) error {
-		return reader.Scan([]byte{0}, contentEnd, func(_, _ []byte) (bool, error) { return false, nil })
+	check(t, r.Database().Disk.Read(func(reader *disk.Reader) error {
+		return reader.Scan([]byte{0}, record.ContentEnd, func(_, _ []byte) (bool, error) { return false, nil })
 	}))
-	check(t, syscall.Truncate(fileIn(r.database().dir, disk.HoldsData), 100_000))
+	check(t, syscall.Truncate(fileIn(r.Database().Dir, disk.HoldsData), 100_000))
 	if o := r.outcome(getOf(keyNumber(90))); o.Status != wire.Retryable || !r.Damaged() {
 		t.Fatalf("got %+v, and damaged is %v", o, r.Damaged())
 	}
 }
 
 func TestASyncThatFindsNoSpaceIsFatalAndNotRepeated(t *testing.T) {
-	for name, failing := range map[string]func(path string) bool{"a flush": disk.IsBatch, "a checkpoint": IsCopy} {
+	for name, failing := range map[string]func(path string) bool{"a flush": disk.IsBatch, "a checkpoint": engine.IsCopy} {
 		t.Run(name, func(t *testing.T) {
 			var syncs atomic.Int64
 			fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -108,8 +110,8 @@ func TestASyncThatFindsNoSpaceIsFatalAndNotRepeated(t *testing.T) {
 			}))
 			fatal := make(chan error, 10)
 			stop := func(err error) { fatal <- err }
-			account := space.New(t.Context(), space.Options{FS: fs, IsTable: IsTable, IsCopy: IsCopy, Fatal: stop, Logger: slog.New(slog.DiscardHandler)})
-			e := must(NewEnv(Options{FS: account.Files(), Memory: 8 << 20, Fatal: stop}))
+			account := space.New(t.Context(), space.Options{FS: fs, IsTable: engine.IsTable, IsCopy: engine.IsCopy, Fatal: stop, Logger: slog.New(slog.DiscardHandler)})
+			e := must(NewEnv(engine.Options{FS: account.Files(), Memory: 8 << 20, Fatal: stop}))
 			t.Cleanup(func() { check(t, e.Close()) })
 			e.SetShards(1)
 			r := openReplica(t, e, "s")
@@ -147,7 +149,7 @@ func TestAnAuditThatMeetsAFlushCondemnsNoDatabase(t *testing.T) {
 	})))
 	r.write(put("new", nil))
 	auditing.Store(true)
-	proof := r.database().audit(disk.ErrCorrupt)
+	proof := r.Database().Audit(disk.ErrCorrupt)
 	if close(audited); proof != nil || auditing.Load() {
 		t.Fatalf("the audit found %v, and met the flush: %v", proof, !auditing.Load())
 	}
@@ -156,7 +158,7 @@ func TestAnAuditThatMeetsAFlushCondemnsNoDatabase(t *testing.T) {
 // Pebble copies a table that it cannot link.
 func TestACheckpointWithNoInodeForItsTablesIsNotCalledDamaged(t *testing.T) {
 	r := filled(t, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpLink && disk.HoldsData(op.Path) || op.Kind == errorfs.OpCreate && disk.HoldsData(op.Path) && IsCopy(op.Path) {
+		if op.Kind == errorfs.OpLink && disk.HoldsData(op.Path) || op.Kind == errorfs.OpCreate && disk.HoldsData(op.Path) && engine.IsCopy(op.Path) {
 			return syscall.ENOSPC
 		}
 		return nil

@@ -24,6 +24,7 @@ import (
 	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/packs"
 )
 
@@ -47,7 +48,7 @@ func newHistory(t *testing.T) *history {
 		r.executeInOrder(drawn)
 		r.write(put(fmt.Sprint("round ", round), w.value()), add("n", 1))
 		if round == 3 {
-			calls := make([]Call, minTimelyFile)
+			calls := make([]Call, engine.MinTimelyFile)
 			for i := range calls {
 				calls[i] = callOf(commitAt(r.clock.Wall, w.Uint64(), add("n", 1)))
 			}
@@ -55,7 +56,7 @@ func newHistory(t *testing.T) *history {
 		}
 		r.pass(20 * time.Minute)
 	}
-	if r.applied.horizon.Edge == 0 {
+	if r.applied.Horizon.Edge == 0 {
 		t.Fatal("no ID expired")
 	}
 	return &history{t, r.log, map[cluster.Seq][16]byte{}}
@@ -198,7 +199,7 @@ func (h *history) checkImage(image *vfs.MemFS, p promise) {
 
 // withReplica frees the replica at once, for tests that open thousands.
 func withReplica(t *testing.T, fs vfs.FS, dir string, use func(*replica)) {
-	e := must(NewEnv(Options{FS: fs, Memory: 64 << 20, Fatal: func(err error) { t.Errorf("fatal: %v", err) }}))
+	e := must(NewEnv(engine.Options{FS: fs, Memory: 64 << 20, Fatal: func(err error) { t.Errorf("fatal: %v", err) }}))
 	e.SetShards(1)
 	r := newOwner().open(t, e, dir)
 	use(r)
@@ -214,7 +215,7 @@ func (r *replica) matchesAfterHarm(h *history, harmed string) bool {
 	if r.until(func() bool { return r.Checksum().At == at || r.Damaged() }); r.Damaged() || r.Checksum().Err == nil {
 		return r.Damaged() || r.Checksum().Sum == h.sum(at.Seq-1)
 	}
-	for deadline := time.Now().Add(patience); !disk.HoldsData(harmed) || r.env.sizeOf(harmed) > 0; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(patience); !disk.HoldsData(harmed) || r.env.SizeOf(harmed) > 0; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			r.t.Fatalf("the shard keeps %s and counts as sound, but its checksum got %v", harmed, r.Checksum().Err)
 		}
@@ -308,7 +309,7 @@ func TestSnapshotSpreadsNoDamage(t *testing.T) {
 			// On a full disk the snapshot is made in another way.
 			r.env.SetFull(try >= 40)
 			// A checkpoint's links reach the tables that are complete, whatever a compaction is doing.
-			check(t, r.database().disk.Checkpoint("links"))
+			check(t, r.Database().Disk.Checkpoint("links"))
 			names := slices.DeleteFunc(must(fs.List("links")), func(name string) bool {
 				return !disk.HoldsData(name) && !strings.HasPrefix(name, "MANIFEST")
 			})
@@ -348,7 +349,7 @@ func TestFailedFlushIsFatal(t *testing.T) {
 		return nil
 	})}
 	fatal := make(chan error, 10)
-	e := must(NewEnv(Options{FS: errorfs.Wrap(vfs.NewMem(), broken), Memory: 8 << 20, Fatal: func(err error) { fatal <- err }}))
+	e := must(NewEnv(engine.Options{FS: errorfs.Wrap(vfs.NewMem(), broken), Memory: 8 << 20, Fatal: func(err error) { fatal <- err }}))
 	t.Cleanup(func() { check(t, e.Close()) })
 	e.SetShards(1)
 	r := openReplica(t, e, "s")
@@ -389,13 +390,13 @@ func TestEraseDuringSnapshot(t *testing.T) {
 	var started atomic.Bool
 	go func() { out.CloseWithError(r.WriteSnapshot(context.Background(), out)) }()
 	first := make([]byte, 1)
-	go func() { must(in.Read(first)); started.Store(true); r.wake() }()
+	go func() { must(in.Read(first)); started.Store(true); r.Wake() }()
 	r.until(started.Load)
 	check(t, r.Erase())
 	if _, err := e.ReceiveSnapshot(t.Context(), "t", io.MultiReader(bytes.NewReader(first), in)); err == nil {
 		t.Fatal("a snapshot of an erased shard was accepted")
 	}
-	if err := r.WriteSnapshot(t.Context(), io.Discard); !errors.Is(err, errGone) {
+	if err := r.WriteSnapshot(t.Context(), io.Discard); !errors.Is(err, engine.ErrGone) {
 		t.Fatal(err)
 	}
 }
@@ -410,7 +411,7 @@ func TestForeignDatabaseIsRefusedByName(t *testing.T) {
 	if _, err := e.Open("s", 7, func() {}); err == nil || !strings.Contains(err.Error(), "holds shard 0, not shard 7") {
 		t.Fatal(err)
 	}
-	check(t, fs.Rename("s/db-1/"+taggedFormatFile, "s/db-1/format-9"))
+	check(t, fs.Rename("s/db-1/"+engine.TaggedFormatFile, "s/db-1/format-9"))
 	if _, err := e.Open("s", 0, func() {}); err == nil || !strings.Contains(err.Error(), `format "9"`) {
 		t.Fatal(err)
 	}

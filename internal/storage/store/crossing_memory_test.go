@@ -26,7 +26,7 @@ func (o *office) carryReserved() {
 		for _, m := range o.mail {
 			size += len(m.Body)
 		}
-		if reserved := o.env.ledger.Votes.Reserved(); size > reserved+wire.Large {
+		if reserved := o.env.Ledger.Votes.Reserved(); size > reserved+wire.Large {
 			o.t.Fatalf("%d bytes are on their way, and %d are reserved", size, reserved)
 		}
 	}
@@ -35,8 +35,8 @@ func (o *office) carryReserved() {
 func TestAHomeReservesMemoryBeforeItsGuestsSendLargeReplies(t *testing.T) {
 	o := newOffice(t)
 	tag := o.begin("home", o.savesIn(15, 400<<10)...)
-	if o.carryReserved(); o.results(tag).Len() < 15*400<<10 || o.env.ledger.Votes.Reserved() != 0 {
-		t.Errorf("the reply has %d bytes, and %d stay reserved", len(o.replies[tag]), o.env.ledger.Votes.Reserved())
+	if o.carryReserved(); o.results(tag).Len() < 15*400<<10 || o.env.Ledger.Votes.Reserved() != 0 {
+		t.Errorf("the reply has %d bytes, and %d stay reserved", len(o.replies[tag]), o.env.Ledger.Votes.Reserved())
 	}
 	tag = o.begin("home", o.savesIn(3, 3<<20)...)
 	o.carryReserved()
@@ -62,7 +62,7 @@ func TestLargeReadsTakeTurnsAtTheMemoryForVotes(t *testing.T) {
 	for _, tag := range tags {
 		o.want(tag, wire.Applied, 0)
 	}
-	if votes := &o.env.ledger.Votes; votes.Shortages() == 0 || votes.Reserved() != 0 {
+	if votes := &o.env.Ledger.Votes; votes.Shortages() == 0 || votes.Reserved() != 0 {
 		t.Errorf("%d reads have waited, and %d bytes stay reserved", votes.Shortages(), votes.Reserved())
 	}
 }
@@ -72,9 +72,9 @@ func TestAShardThatClosesFreesTheMemoryForVotes(t *testing.T) {
 	o.begin("home", o.savesIn(1, 100<<10)...)
 	o.carry()
 	o.carry()
-	before := o.env.ledger.Votes.Reserved()
-	if o.reopen(); before == 0 || o.env.ledger.Votes.Reserved() != 0 {
-		t.Errorf("%d of %d bytes stay reserved", o.env.ledger.Votes.Reserved(), before)
+	before := o.env.Ledger.Votes.Reserved()
+	if o.reopen(); before == 0 || o.env.Ledger.Votes.Reserved() != 0 {
+		t.Errorf("%d of %d bytes stay reserved", o.env.Ledger.Votes.Reserved(), before)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // office is a head that has all partitions, and whose letters the test carries. No time passes unless the test says so.
@@ -79,9 +80,9 @@ func (o *office) work(calls []Call, heard [][]byte) {
 		if entry.Made() {
 			o.commitPayload(entry.Payload)
 		}
-		for _, record := range must(Describe(entry.Payload)).Records {
-			if record.Kind == "hold of a write" {
-				o.holds[string(record.Partition)]++
+		for _, rec := range must(record.Describe(entry.Payload)).Records {
+			if rec.Kind == "hold of a write" {
+				o.holds[string(rec.Partition)]++
 			}
 		}
 		if o.post(entry.Mail.Now); !entry.Mail.Committed.Empty() {
@@ -256,7 +257,7 @@ func TestAGuestThatIsDownKeepsNoOtherHeld(t *testing.T) {
 
 func TestAShardThatTakesNoWritesStillAppliesDecidedParts(t *testing.T) {
 	for reason, stop := range map[wire.Reason]func(*office){
-		wire.ReasonFrozen:   func(o *office) { o.commitRecords(&Switch{Kind: Freeze}) },
+		wire.ReasonFrozen:   func(o *office) { o.commitRecords(&record.Switch{Kind: record.Freeze}) },
 		wire.ReasonDiskFull: func(o *office) { o.clock.Shortage.State = cluster.DiskFull },
 	} {
 		o := newOffice(t)
@@ -281,7 +282,7 @@ func TestOnlyTheOwnerAnswersAVote(t *testing.T) {
 	o.begin("home", in("p", add("gold", 5)))
 	o.carry()
 	o.DropUncommitted()
-	o.commitRecords(&Assign{HashRange: cluster.HashOf("home").Alone(), Shard: 1})
+	o.commitRecords(&record.Assign{HashRange: cluster.HashOf("home").Alone(), Shard: 1})
 	if o.pass(time.Second); o.Pending().Holds != 1 {
 		t.Error("a shard has denied a decision that the new owner may have")
 	}
@@ -296,7 +297,7 @@ func TestNoTicketCountsOnceItsHomeHasBeenAway(t *testing.T) {
 	vote := o.mail[0]
 	o.carry()
 	away := cluster.HashOf("home").Alone()
-	o.commitRecords(&Assign{HashRange: away, Shard: 1}, &Assign{HashRange: away, Shard: 0})
+	o.commitRecords(&record.Assign{HashRange: away, Shard: 1}, &record.Assign{HashRange: away, Shard: 0})
 	// The other owner has answered a vote meanwhile.
 	o.lose, o.mail = nil, []cross.Message{{Verb: cross.Abort, To: vote.From, From: vote.To, Name: vote.Name, Ticket: vote.Ticket}, unsent}
 	o.carryAll()
@@ -413,8 +414,8 @@ func TestAReadLogsNoRecordOnAnExhaustedDisk(t *testing.T) {
 	}
 	want := read()
 	o.clock.Shortage.State = cluster.DiskExhausted
-	if version := o.applied.version; !bytes.Equal(read(), want) || o.applied.version != version {
-		t.Errorf("the answer differs, or the version has gone from %d to %d", version, o.applied.version)
+	if version := o.applied.Version; !bytes.Equal(read(), want) || o.applied.Version != version {
+		t.Errorf("the answer differs, or the version has gone from %d to %d", version, o.applied.Version)
 	}
 	o.wantNothingPending()
 }

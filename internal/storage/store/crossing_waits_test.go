@@ -28,9 +28,9 @@ func TestPartsWithManyRangesTakeAnEntryEach(t *testing.T) {
 	for range 20 {
 		tags = append(tags, o.begin("home", ranges...))
 	}
-	before := o.applied.position.Seq
-	if o.carry(); o.applied.position.Seq-before < 20 {
-		t.Errorf("other calls have had a turn only %d times", o.applied.position.Seq-before)
+	before := o.applied.Position.Seq
+	if o.carry(); o.applied.Position.Seq-before < 20 {
+		t.Errorf("other calls have had a turn only %d times", o.applied.Position.Seq-before)
 	}
 	o.carryAll()
 	for _, tag := range tags {

@@ -93,7 +93,7 @@ func (c *diskCursor) next() error {
 		if hidden {
 			c.dead++
 		} else if v.uncommitted {
-			if prefix, hidden = v.shard.overlay.hiding(v.partition.Name, name, c.value.Version); hidden {
+			if prefix, hidden = v.shard.overlay.Hiding(v.partition.Name, name, c.value.Version); hidden {
 				// This cut may never commit, so no gap may cover it.
 				c.endDeadRunAt(name)
 				c.name = nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/store/rows"
 )
 
@@ -15,13 +16,13 @@ func (s *Shard) mayFreeze() bool {
 }
 
 // readThatDefers returns the long read for which a record's changes must be deferred, or nil.
-func (s *Shard) readThatDefers(changes []change) *longCall {
-	l := s.latchOn(changes[0].key.Partition)
+func (s *Shard) readThatDefers(changes []record.Change) *longCall {
+	l := s.latchOn(changes[0].Key.Partition)
 	if l == nil || !l.read {
 		return nil
 	}
-	inSpan := func(c change) bool {
-		return c.key.Space == rows.Data && (l.span.Has(c.key.Name) || c.value.Kind == deletedPrefix && l.span.HasUnder(c.key.Name))
+	inSpan := func(c record.Change) bool {
+		return c.Key.Space == rows.Data && (l.span.Has(c.Key.Name) || c.Value.Kind == record.DeletedPrefix && l.span.HasUnder(c.Key.Name))
 	}
 	if l.defers() || slices.ContainsFunc(changes, inSpan) {
 		return l
@@ -30,10 +31,10 @@ func (s *Shard) readThatDefers(changes []change) *longCall {
 }
 
 // deferFor keeps the changes rather than their record, which might mean something else on a later meta.
-func (s *Shard) deferFor(l *longCall, changes []change) {
+func (s *Shard) deferFor(l *longCall, changes []record.Change) {
 	b := l.deferred
 	for i := range changes {
-		k, v := &changes[i].key, &changes[i].value
+		k, v := &changes[i].Key, &changes[i].Value
 		b = wire.AppendBytes(wire.AppendBytes(append(b, byte(k.Space)), k.Name), v.Bytes)
 		b = binary.AppendVarint(binary.AppendUvarint(wire.AppendKind(b, v.Kind, v.Deadline), uint64(v.Version)), v.Counter)
 	}
@@ -47,7 +48,7 @@ func (s *Shard) applyDeferred(partition string, deferred []byte) {
 	p, d := rows.NewPartition([]byte(partition)), wire.NewDecoder(deferred)
 	for w.changes = w.changes[:0]; d.More(); {
 		var v *wire.Value
-		w.changes, v = appendChange(w.changes, &p, rows.Space(d.Byte()), d.Bytes())
+		w.changes, v = record.AppendChange(w.changes, &p, rows.Space(d.Byte()), d.Bytes())
 		v.Bytes = d.Bytes()
 		v.Kind, v.Deadline = d.Kind()
 		v.Version, v.Counter = wire.Version(d.Uvarint()), d.Varint()
@@ -56,5 +57,5 @@ func (s *Shard) applyDeferred(partition string, deferred []byte) {
 		}
 	}
 	// Evicting is left to Poll, since a reply may still point into the tables.
-	s.wake()
+	s.Wake()
 }

@@ -60,7 +60,7 @@ func TestARememberedGuardHoldsOnlyWhileItsRangeIsUnchanged(t *testing.T) {
 			put(string(key), nil), put(string(key)+"new", nil), {Code: wire.OpDelete, Key: key}, {Code: wire.OpDeletePrefix, Key: key[:5]},
 		}[random.IntN(4)])
 		for _, guard := range guards[:min(step+1, len(guards))] {
-			if r.digests.holds([]byte("p"), &guard, 1, nothingDue) {
+			if r.digests.Holds([]byte("p"), &guard, 1, nothingDue) {
 				recalled++
 			}
 			want := r.guardOf(guard.Key, guard.Value).Digest == guard.Digest
@@ -102,8 +102,8 @@ func TestManyRangeGuardsAreSummedOnce(t *testing.T) {
 		guards = append(guards, r.guardOf(keyNumber(i*page), keyNumber((i+1)*page)))
 	}
 	r.flush()
-	if got := r.outcome(guardedRead(guards...)); got.Status != wire.Applied || r.digests.count != pages {
-		t.Fatalf("the read got %+v, and left %d digests", got, r.digests.count)
+	if got := r.outcome(guardedRead(guards...)); got.Status != wire.Applied || r.digests.Count != pages {
+		t.Fatalf("the read got %+v, and left %d digests", got, r.digests.Count)
 	}
 	r.write(put("elsewhere", nil))
 	var got wire.Status

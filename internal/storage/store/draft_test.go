@@ -15,6 +15,7 @@ import (
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/diskmeter"
 	"example.com/catena/internal/storage/store/packs"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // loggingReplica logs each entry before it applies it, as a member of a chain does.
@@ -35,7 +36,7 @@ func openLogging(t *testing.T, fs vfs.FS) *loggingReplica {
 	l := &loggingReplica{wal: openLog(t, fs), written: &diskmeter.Meter{FS: fs}}
 	t.Cleanup(func() { check(t, l.wal.Close()) })
 	e := newEnv(t, l.written, 64<<20)
-	e.drafts = l.wal.Drafts
+	e.Drafts = l.wal.Drafts
 	l.replica = openReplica(t, e, "node/shard")
 	// The log prepares drafts once some shard has wanted one.
 	for seq := cluster.Seq(1); ; seq++ {
@@ -51,7 +52,7 @@ func openLogging(t *testing.T, fs vfs.FS) *loggingReplica {
 
 func (l *loggingReplica) logAll(entries []cluster.Entry) {
 	for _, e := range entries {
-		l.wal.Await(l.wal.Shard(0).AppendDrafting(e, ValuesToDraft(e.Payload)))
+		l.wal.Await(l.wal.Shard(0).AppendDrafting(e, record.ValuesToDraft(e.Payload)))
 	}
 }
 
@@ -108,7 +109,7 @@ func TestValuesThatDiedInADraftGiveTheirSpaceBack(t *testing.T) {
 		r.logAll(h.log)
 		r.catchUp(h.log)
 		r.packSizes()
-		if size := r.env.sizeOf("node/shard"); size > int64(want.size())*4/3+256<<10 {
+		if size := r.env.SizeOf("node/shard"); size > int64(want.size())*4/3+256<<10 {
 			t.Errorf("the database has %d bytes for %d of values", size, want.size())
 		}
 		want.check(r.replica)

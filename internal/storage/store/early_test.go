@@ -18,7 +18,7 @@ func TestTheEndOfADraftBringsOnlyANearFlushForward(t *testing.T) {
 	if s.put(large, 0, 0); flushes(large, false) {
 		t.Error("a shard flushed with the memory nearly empty")
 	}
-	for player := 1; 10*e.memory.active.Load() < 9*e.memory.flushFrom(); player++ {
+	for player := 1; 10*e.Memory.Active.Load() < 9*e.Memory.FlushFrom(); player++ {
 		s.put(large, player, player)
 	}
 	if flushes(small, false) || !flushes(large, false) {

@@ -12,6 +12,8 @@ import (
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/overlay"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // Now is what a head knows beside its shard's state when it makes an entry.
@@ -48,7 +50,9 @@ type Now struct {
 }
 
 // confirmed is the latest time that has surely come.
-func (n *Now) confirmed() ids.Millis { return clockAt(n.Wall) - ids.Millis(n.Doubt.Milliseconds()) }
+func (n *Now) confirmed() ids.Millis {
+	return record.ClockAt(n.Wall) - ids.Millis(n.Doubt.Milliseconds())
+}
 
 // Proposal is an entry that the head must log next, or else call DropUncommitted. Its payload may be empty,
 // and must not be changed. The zero value is no entry.
@@ -65,25 +69,21 @@ type Proposal struct {
 // Made reports whether there is an entry.
 func (p *Proposal) Made() bool { return p.Seq > 0 }
 
-// An entry ends once it has passed fullEntry. So does one whose replies have, since they are kept until it commits.
-// An entry names a transaction's partition once, and the tables in each row, so that counts too.
-const fullEntry = 1 << 20
-
 // execution is one entry in the making. It changes the overlay only by reading records that it has written.
 type execution struct {
 	*Shard
 	*scratch
 	now    Now
-	header entryHeader
+	header record.Header
 	// horizon is set if that has moved.
-	horizon *newHorizon
+	horizon *record.SetHorizon
 	// issuer is set if this head has yet to resume the versions. That is logged only with a request, a horizon
 	// or a record that takes a version. So it follows a restore, which sets the version anew.
-	issuer *newIssuer
+	issuer *record.SetIssuer
 
 	payload []byte
 	buffer  *buffer.Buffer
-	layer   *layer
+	layer   *overlay.Layer
 	// taken is how much of the payload the overlay has.
 	taken int
 	// expected is a guess at the size of the payload.
@@ -95,7 +95,7 @@ type execution struct {
 }
 
 // MayExecute reports whether Execute may be called. Loaded rows do not enter the overlay, so calls must wait until they are applied.
-func (s *Shard) MayExecute() bool { return s.overlay.lastLoad <= s.applied.position.Seq }
+func (s *Shard) MayExecute() bool { return s.overlay.lastLoad <= s.applied.Position.Seq }
 
 // Execute runs commits, updates and resolves in order against the newest state, uncommitted entries included.
 // It returns how many calls it took, and an entry unless it has neither recorded nor answered anything.
@@ -106,15 +106,15 @@ func (s *Shard) Execute(calls []Call, now Now, reply func(*Call, []byte)) (p Pro
 	x := execution{Shard: s, scratch: takeScratch(), now: now}
 	defer x.release()
 	const overhead = 40
-	for i := 0; i < len(calls) && x.expected < fullEntry; i++ {
+	for i := 0; i < len(calls) && x.expected < record.FullEntry; i++ {
 		x.expected += len(calls[i].Request) + overhead
 	}
 	for _, message := range now.Heard {
-		x.expected += min(2*len(message), fullEntry)
+		x.expected += min(2*len(message), record.FullEntry)
 	}
 	enough := func() bool {
 		x.replied += len(x.reply)
-		return len(x.payload)+x.names > fullEntry || x.replied > fullEntry
+		return len(x.payload)+x.names > record.FullEntry || x.replied > record.FullEntry
 	}
 	usable, archived := s.usable(), false
 	if usable {
@@ -124,7 +124,7 @@ func (s *Shard) Execute(calls []Call, now Now, reply func(*Call, []byte)) (p Pro
 		x.begin()
 		x.hear()
 		x.resumeVersions()
-		if len(calls) > 0 || x.overlay.meta.origin.Stage != Empty {
+		if len(calls) > 0 || x.overlay.Meta.Origin.Stage != record.Empty {
 			x.advanceHorizon()
 			x.noteLoss()
 		}
@@ -152,81 +152,81 @@ func (s *Shard) Execute(calls []Call, now Now, reply func(*Call, []byte)) (p Pro
 
 // ExecuteRecord makes an entry of one record that no client's call has asked for, or an empty one if that is nil.
 // Later calls see what it does. It makes none if it returns an error.
-func (s *Shard) ExecuteRecord(record Record, now Now) (Proposal, error) {
+func (s *Shard) ExecuteRecord(rec record.Record, now Now) (Proposal, error) {
 	if !s.usable() {
 		return Proposal{}, errUnavailable
 	}
 	x := execution{Shard: s, scratch: takeScratch(), now: now}
 	defer x.release()
-	if err := x.admitFeedChange(record); err != nil {
+	if err := x.admitFeedChange(rec); err != nil {
 		return Proposal{}, err
 	}
-	if x.begin(); record == nil {
+	if x.begin(); rec == nil {
 		return x.finish(), nil
 	}
-	traits := traitsOf(record)
-	if err := x.header.level.Allows("a record of "+traits.name, traits.level); err != nil {
+	traits := record.TraitsOf(rec)
+	if err := x.header.Level.Allows("a record of "+traits.Name, traits.Level); err != nil {
 		return Proposal{}, err
 	}
-	if err := x.header.level.Allows("what this backup or archive holds", levelOfRows(record)); err != nil {
+	if err := x.header.Level.Allows("what this backup or archive holds", record.LevelOfRows(rec)); err != nil {
 		return Proposal{}, err
 	}
-	if traits.grows && now.Shortage.State >= cluster.DiskFull {
+	if traits.Grows && now.Shortage.State >= cluster.DiskFull {
 		return Proposal{}, x.shortage()
 	}
-	if effects, ok := record.(*Effects); ok {
-		if err := s.checkOwner(&x.overlay.meta, effects.Partition); err != nil {
+	if effects, ok := rec.(*record.Effects); ok {
+		if err := s.checkOwner(&x.overlay.Meta, effects.Partition); err != nil {
 			return Proposal{}, err
 		}
-		if !s.MayExecute() && !s.accessIn(&x.overlay.meta).LacksRestore() {
+		if !s.MayExecute() && !s.accessIn(&x.overlay.Meta).LacksRestore() {
 			return Proposal{}, errBusy
 		}
-		if x.newestPending().Clashes(effects.Partition, effects.footprint()) {
+		if x.newestPending().Clashes(effects.Partition, effects.Footprint()) {
 			return Proposal{}, errHeld
 		}
 	}
-	if done, err := x.admit(record); err != nil {
+	if done, err := x.admit(rec); err != nil {
 		return Proposal{}, err
 	} else if done {
 		return x.finish(), nil
 	}
-	if begin, ok := record.(*BeginRestore); ok {
-		record = x.logEarliest(*begin)
+	if begin, ok := rec.(*record.BeginRestore); ok {
+		rec = x.logEarliest(*begin)
 	}
 	var version wire.Version
-	if traits.versioned {
-		_, redecides := record.(*Redecide)
-		if access := s.accessIn(&x.overlay.meta); access.LacksRestore() && (access != cluster.Restoring || !redecides) {
+	if traits.Versioned {
+		_, redecides := rec.(*record.Redecide)
+		if access := s.accessIn(&x.overlay.Meta); access.LacksRestore() && (access != cluster.Restoring || !redecides) {
 			return Proposal{}, restriction(access)
 		}
 		x.resumeVersions()
-		if step, ok := record.(*LockStep); ok {
-			record = x.logPrelude(step)
+		if step, ok := rec.(*record.LockStep); ok {
+			rec = x.logPrelude(step)
 		}
 		version = x.nextVersion()
 	}
-	if changes := x.logAs(record, version); len(changes) > 0 {
+	if changes := x.logAs(rec, version); len(changes) > 0 {
 		// A record cannot wait for a long write, as a call does. So that starts again.
-		s.breakLatches(func(l *longCall) bool { return !l.read && l.partition == string(changes[0].key.Partition) })
+		s.breakLatches(func(l *longCall) bool { return !l.read && l.partition == string(changes[0].Key.Partition) })
 	}
 	return x.finish(), nil
 }
 
 func (x *execution) begin() {
-	last := x.overlay.begin(&x.applied)
-	mustFollow(x.now.At, last.position, "executed")
-	x.clock = clockAt(x.now.Wall)
-	x.header = entryHeader{level: max(last.level, x.now.Level, release.Lowest), time: max(last.time, x.now.confirmed(), clockAt(x.now.Stamp)), clock: x.clock, base: last.version}
+	last := x.overlay.Begin(&x.applied)
+	mustFollow(x.now.At, last.Position, "executed")
+	x.clock = record.ClockAt(x.now.Wall)
+	x.header = record.Header{Level: max(last.Level, x.now.Level, release.Lowest), Time: max(last.Time, x.now.confirmed(), record.ClockAt(x.now.Stamp)), Clock: x.clock, Base: last.Version}
 }
 
 func (x *execution) resumeVersions() {
-	last, issuer := &x.overlay.meta, x.now.Issuer
-	if !issuer.Follows(last.issuer) {
+	last, issuer := &x.overlay.Meta, x.now.Issuer
+	if !issuer.Follows(last.Issuer) {
 		return
 	}
-	x.issuer = &newIssuer{issuer, wire.Version(issuer.Resume(last.issuer, uint64(max(last.version, last.moves.Reach)), x.random()))}
+	x.issuer = &record.SetIssuer{Issuer: issuer, Version: wire.Version(issuer.Resume(last.Issuer, uint64(max(last.Version, last.Moves.Reach)), x.random()))}
 	// Level 0 has no form for an issuer alone.
-	x.horizon = &newHorizon{last.horizon}
+	x.horizon = &record.SetHorizon{Horizon: last.Horizon}
 }
 
 func (x *execution) random() uint64 {
@@ -238,10 +238,10 @@ func (x *execution) random() uint64 {
 
 func (x *execution) advanceHorizon() {
 	o := &x.overlay
-	horizon := o.meta.horizon
+	horizon := o.Meta.Horizon
 	// A backup of a frozen shard must have every answer that it will give, and so its last edge.
-	if !o.meta.origin.Frozen && o.ticker.Advance(&horizon, x.now.confirmed(), x.now.Mono, x.now.Window) {
-		x.horizon = &newHorizon{horizon}
+	if !o.Meta.Origin.Frozen && o.ticker.Advance(&horizon, x.now.confirmed(), x.now.Mono, x.now.Window) {
+		x.horizon = &record.SetHorizon{Horizon: horizon}
 		x.start()
 		x.takeIn(0)
 	}
@@ -249,9 +249,9 @@ func (x *execution) advanceHorizon() {
 
 func (x *execution) nextVersion() wire.Version {
 	if x.issuer != nil {
-		return max(x.overlay.meta.version, x.issuer.version) + 1
+		return max(x.overlay.Meta.Version, x.issuer.Version) + 1
 	}
-	return x.overlay.meta.version + 1
+	return x.overlay.Meta.Version + 1
 }
 
 // start begins the payload, which stays empty if nothing is recorded.
@@ -259,16 +259,16 @@ func (x *execution) start() {
 	if x.payload != nil {
 		return
 	}
-	x.layer = x.overlay.open()
-	x.payload = x.header.append(x.newPayload())
+	x.layer = x.overlay.Open()
+	x.payload = x.header.Append(x.newPayload())
 	if x.horizon != nil {
-		x.payload = x.header.appendRecord(x.payload, x.horizon, 0)
+		x.payload = x.header.AppendRecord(x.payload, x.horizon, 0)
 	}
 	if x.issuer != nil {
-		x.payload = x.header.appendRecord(x.payload, x.issuer, 0)
+		x.payload = x.header.AppendRecord(x.payload, x.issuer, 0)
 	}
 	if x.hasNewLoss() {
-		x.payload = x.header.appendRecord(x.payload, x.newLoss(), 0)
+		x.payload = x.header.AppendRecord(x.payload, x.newLoss(), 0)
 	}
 }
 
@@ -280,55 +280,61 @@ func (x *execution) newPayload() (room []byte) {
 		return make([]byte, 0, size)
 	}
 	room, x.buffer = buffer.New(size)
-	x.layer.buffers = append(x.layer.buffers, x.buffer.Retain())
+	x.layer.Buffers = append(x.layer.Buffers, x.buffer.Retain())
 	return room
 }
 
 // log adds a record that takes the next version.
-func (x *execution) log(record Record) { x.logAs(record, x.nextVersion()) }
+func (x *execution) log(rec record.Record) { x.logAs(rec, x.nextVersion()) }
 
 // logAs adds a record with this version, or with none if that is zero, and returns its changes.
-func (x *execution) logAs(record Record, version wire.Version) []change {
+func (x *execution) logAs(rec record.Record, version wire.Version) []record.Change {
 	x.start()
-	x.payload = x.header.appendRecord(x.payload, record, version)
+	x.payload = x.header.AppendRecord(x.payload, rec, version)
 	return x.takeIn(version)
 }
 
 // takeIn reads the new records, of which the last has this version, into the overlay, and returns their changes.
 // One that cannot be read stops this node. In the log it would damage every replica.
-func (x *execution) takeIn(version wire.Version) []change {
+func (x *execution) takeIn(version wire.Version) []record.Change {
 	var err error
 	r, l := &x.reader, x.layer
 	if x.taken == 0 {
-		err = r.open(x.payload, &x.overlay.meta)
-		r.noteIn = &l.decoded
+		err = r.Open(x.payload, &x.overlay.Meta)
+		r.NoteIn = &l.Decoded
 	} else {
-		r.rest = wire.NewDecoder(x.payload[x.taken:])
+		r.Rest = wire.NewDecoder(x.payload[x.taken:])
 	}
-	first := len(l.changes)
-	for err == nil && r.more() {
-		if l.changes, err = r.next(l.changes); r.loaded != nil {
+	first := len(l.Changes)
+	for err == nil && r.More() {
+		if l.Changes, err = r.Next(l.Changes); r.Loaded != nil {
 			x.overlay.lastLoad = x.now.At.Seq
 		}
 	}
-	if err != nil || r.version != version {
-		panic(fmt.Sprintf("store: a record of version %d in entry %v reads back with version %d and the error %v", version, x.now.At, r.version, err))
+	if err != nil || r.Version != version {
+		panic(fmt.Sprintf("store: a record of version %d in entry %v reads back with version %d and the error %v", version, x.now.At, r.Version, err))
 	}
-	if first < len(l.changes) && isPending(l.changes[first].key.Space) {
-		if err := changePending(x.crossHead(), &l.changes[first]); err != nil {
+	if first < len(l.Changes) && record.IsPending(l.Changes[first].Key.Space) {
+		if err := record.ChangePending(x.crossHead(), &l.Changes[first]); err != nil {
 			panic(fmt.Sprintf("store: a hold or a decision in entry %v does not read back: %v", x.now.At, err))
 		}
 	}
 	x.taken = len(x.payload)
-	l.index(first)
+	l.Index(first)
 	if w := x.mover.sending; w != nil {
-		w.follow(l.changes[first:])
+		w.follow(l.Changes[first:])
 	}
-	return l.changes[first:]
+	return l.Changes[first:]
 }
 
 func (x *execution) finish() Proposal {
 	e := cluster.Entry{Position: x.now.At, Payload: x.payload}
-	x.overlay.add(e)
+	x.overlay.Add(e)
 	return Proposal{Entry: e, Buffer: x.buffer}
+}
+
+// raiseVersions logs that the shard goes on after a version which keeps it clear of another cluster's.
+func (x *execution) raiseVersions(to uint64) {
+	x.resumeVersions()
+	x.logAs(&record.SetIssuer{Issuer: x.now.Issuer, Version: wire.Version(to)}, 0)
 }

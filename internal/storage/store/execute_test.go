@@ -19,6 +19,7 @@ import (
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store/feed"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -42,31 +43,31 @@ func (r *replica) propose(ops ...wire.Op) (e cluster.Entry, o wire.Outcome) {
 	return entry.Entry, o
 }
 
-func (r *replica) proposeRecord(record Record) cluster.Entry {
-	return must(r.ExecuteRecord(record, r.now())).Entry
+func (r *replica) proposeRecord(rec record.Record) cluster.Entry {
+	return must(r.ExecuteRecord(rec, r.now())).Entry
 }
 
-func setGold(amount int64) *Effects {
-	return &Effects{Partition: []byte("p"), Writes: []txn.Write{{Key: []byte("gold"), Value: wire.Value{Kind: wire.Counter, Counter: amount}}}}
+func setGold(amount int64) *record.Effects {
+	return &record.Effects{Partition: []byte("p"), Writes: []txn.Write{{Key: []byte("gold"), Value: wire.Value{Kind: wire.Counter, Counter: amount}}}}
 }
 
 // sampleRecords has one of each kind.
-func sampleRecords() []Record {
-	row := Row{KeyRow, []byte("p"), []byte("k"), wire.Value{Kind: wire.Counter, Version: 1}}
-	return []Record{
-		&BeginRestore{Backup: "b", Version: 9, Edge: 8, Time: 7}, &LoadRows{Backup: "b", Source: 3, Rows: row.Append(nil)}, &FinishRestore{Backup: "b", Rows: 1},
-		&Effects{Partition: []byte("p"), Prefixes: [][]byte{[]byte("x")}, Writes: setGold(100).Writes},
-		&newHorizon{ids.Horizon{Edge: 5}}, &newIssuer{version: 50}, &newEarliest{5}, new(ComputeChecksum), &Switch{Kind: Thaw}, assignTo(0, 70),
-		&namedID{partition: []byte("p"), name: []byte("id")}, &Expiry{[]byte("p"), [][]byte{[]byte("k")}}, &Swept{5}, &SetFeed{hourOfFeed}, &newFloors{feed.Floors{Time: 3}, true}, &archivedUpTo{3, 4}, &loss{3, 1, 2}, &level2Loss{loss{before: 3, era: 1}}, &KeepCut{someCut}, &Rewrite{Receipt: []byte("r"), Effects: Effects{Partition: []byte("p")}}, &LockStep{Act: TakeLock, Seen: 1 << 62, Receipt: []byte{}, Effects: Effects{Partition: []byte("other")}}, &Replay{Backup: "b"}, &StopReplay{"b", 1}, &FinishReplay{Backup: "b"},
-		&SetSlot{changes.Slot{Archive: "a", Time: 3}},
-		&Redecide{Decision: (&cross.Decision{Label: cross.Label("\x01i\x01h"), Guests: []cross.Guest{{Ticket: 1, Partition: []byte("g")}}}).Append(nil)},
-		&Move{Message: move.Message{Verb: move.Surveyed, Version: 60, Body: []byte{}, Pending: []byte{}}},
-		&pendingRow{spaceHolds, []byte("p"), make([]byte, 16), []byte{}}, &settlement{make([]byte, 16), []byte("\x01i\x01h"), 4, Effects{Partition: []byte("p")}},
+func sampleRecords() []record.Record {
+	row := record.Row{Kind: record.KeyRow, Partition: []byte("p"), Name: []byte("k"), Value: wire.Value{Kind: wire.Counter, Version: 1}}
+	return []record.Record{
+		&record.BeginRestore{Backup: "b", Version: 9, Edge: 8, Time: 7}, &record.LoadRows{Backup: "b", Source: 3, Rows: row.Append(nil)}, &record.FinishRestore{Backup: "b", Rows: 1},
+		&record.Effects{Partition: []byte("p"), Prefixes: [][]byte{[]byte("x")}, Writes: setGold(100).Writes},
+		&record.SetHorizon{Horizon: ids.Horizon{Edge: 5}}, &record.SetIssuer{Version: 50}, &record.RaiseEarliest{At: 5}, new(record.ComputeChecksum), &record.Switch{Kind: record.Thaw}, assignTo(0, 70),
+		&record.NamedID{Partition: []byte("p"), Name: []byte("id")}, &record.Expiry{Partition: []byte("p"), Keys: [][]byte{[]byte("k")}}, &record.Swept{Before: 5}, &record.SetFeed{Settings: hourOfFeed}, &record.SetFloors{Floors: feed.Floors{Time: 3}, Pressed: true}, &record.ArchivedUpTo{Time: 3, Ahead: 4}, &record.Loss{Before: 3, Era: 1, Since: 2}, &record.Level2Loss{Loss: record.Loss{Before: 3, Era: 1}}, &record.KeepCut{Name: someCut}, &record.Rewrite{Receipt: []byte("r"), Effects: record.Effects{Partition: []byte("p")}}, &record.LockStep{Act: record.TakeLock, Seen: 1 << 62, Receipt: []byte{}, Effects: record.Effects{Partition: []byte("other")}}, &record.Replay{Backup: "b"}, &record.StopReplay{Backup: "b", Phase: 1}, &record.FinishReplay{Backup: "b"},
+		&record.SetSlot{Slot: changes.Slot{Archive: "a", Time: 3}},
+		&record.Redecide{Decision: (&cross.Decision{Label: cross.Label("\x01i\x01h"), Guests: []cross.Guest{{Ticket: 1, Partition: []byte("g")}}}).Append(nil)},
+		&record.Move{Message: move.Message{Verb: move.Surveyed, Version: 60, Body: []byte{}, Pending: []byte{}}},
+		&record.PendingRow{Space: record.SpaceHolds, Partition: []byte("p"), Name: make([]byte, 16), Content: []byte{}}, &record.SettleHold{Name: make([]byte, 16), Label: []byte("\x01i\x01h"), Waited: 4, Effects: record.Effects{Partition: []byte("p")}},
 	}
 }
 
 func TestNoRecordLetsABalanceBeSpentTwice(t *testing.T) {
-	if len(sampleRecords()) != len(recordKinds) {
+	if len(sampleRecords()) != len(record.Kinds) {
 		t.Fatal("a kind of record has no sample")
 	}
 	for _, record := range append(sampleRecords(), nil) {
@@ -100,7 +101,7 @@ func TestAHeadStopsAtAnEntryThatItDidNotExecute(t *testing.T) {
 	if !r.Apply(ofNextHead) {
 		t.Error("a former head refuses its successor's entry")
 	}
-	wantPanic(t, "reads back", func() { r.proposeRecord(&Switch{Kind: NoteCessions + 1}) })
+	wantPanic(t, "reads back", func() { r.proposeRecord(&record.Switch{Kind: record.NoteCessions + 1}) })
 }
 
 func TestCallsSeeRecordsThatHaveNotCommitted(t *testing.T) {
@@ -110,7 +111,7 @@ func TestCallsSeeRecordsThatHaveNotCommitted(t *testing.T) {
 	r.clock.Issuer.Epoch = 2
 	grant := r.proposeRecord(setGold(70))
 	spend, spent := r.propose(add("gold", -60))
-	freeze := r.proposeRecord(&Switch{Kind: Freeze})
+	freeze := r.proposeRecord(&record.Switch{Kind: record.Freeze})
 	late, refused := r.propose(add("gold", 1))
 	if spent.Status != wire.Applied || refused.Reason != wire.ReasonFrozen || r.get("gold").Counter != 1 {
 		t.Fatalf("the calls gave %+v and %+v, and a read %+v", spent, refused, r.get("gold"))
@@ -131,13 +132,13 @@ func TestARefusedRecordMakesNoEntry(t *testing.T) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "s")
 	old, full := r.now(), r.now()
 	old.Level, full.Shortage.State = release.Level2, cluster.DiskFull
-	if _, err := r.ExecuteRecord(new(SetSlot), old); !errors.Is(err, release.ErrLevel) {
+	if _, err := r.ExecuteRecord(new(record.SetSlot), old); !errors.Is(err, release.ErrLevel) {
 		t.Errorf("at level 2: %v", err)
 	}
 	if _, err := r.ExecuteRecord(setGold(1), full); !errors.Is(err, full.Shortage) {
 		t.Errorf("on a full disk: %v", err)
 	}
-	if _, err := r.ExecuteRecord(&Switch{Kind: Freeze}, full); err != nil {
+	if _, err := r.ExecuteRecord(&record.Switch{Kind: record.Freeze}, full); err != nil {
 		t.Errorf("a freeze on a full disk: %v", err)
 	}
 }
@@ -162,7 +163,7 @@ func TestARecordMakesALongCommitLookAgain(t *testing.T) {
 	commit := commitAt(s.clock.Wall, 1<<40, put("total", nil))
 	commit.Guards = encodeOps([]wire.Op{s.guardOf(nil, nil)})
 	s.start(commit)
-	s.commitRecords(&Effects{Partition: commit.Partition, Writes: []txn.Write{{Key: keyNumber(0)}}})
+	s.commitRecords(&record.Effects{Partition: commit.Partition, Writes: []txn.Write{{Key: keyNumber(0)}}})
 	if s.finish(commit); wire.Status(s.replies[commit][0]) != wire.Conflict {
 		t.Errorf("the commit got %q, although a key that it had passed is gone", s.replies[commit])
 	}
@@ -174,8 +175,8 @@ func TestShardTimeNeverFalls(t *testing.T) {
 	wantTime := func(r *replica, want time.Time) {
 		t.Helper()
 		r.write(add("gold", 1))
-		if got := must(Describe(r.log[len(r.log)-1].Payload)).Time; got != clockAt(want) {
-			t.Errorf("%s logs the time %d, want %d", r.dir, got, clockAt(want))
+		if got := must(record.Describe(r.log[len(r.log)-1].Payload)).Time; got != record.ClockAt(want) {
+			t.Errorf("%s logs the time %d, want %d", r.dir, got, record.ClockAt(want))
 		}
 	}
 	latest := startClock.Wall.Add(20 * time.Minute)
@@ -185,8 +186,8 @@ func TestShardTimeNeverFalls(t *testing.T) {
 	copied.install(bytes.NewReader(first.snapshot()))
 	capture := first.Capture()
 	check(t, capture.Discard())
-	begin := must(DecodeStep(EncodeStep(&BeginRestore{Time: capture.Time}, startClock.Wall)))
-	restored.commitRecords(begin, new(FinishRestore))
+	begin := must(record.DecodeStep(record.EncodeStep(&record.BeginRestore{Time: capture.Time}, startClock.Wall)))
+	restored.commitRecords(begin, new(record.FinishRestore))
 	first.chill()
 	for _, r := range replicas {
 		// Its clock is behind, and its node has not heard of the level.

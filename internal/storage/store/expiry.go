@@ -10,8 +10,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/cross"
-	"example.com/catena/internal/storage/store/rows"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -26,39 +25,6 @@ var (
 
 // nothingDue comes after no deadline.
 const nothingDue wire.Deadline = 1
-
-// Expiry is the record that deletes keys of a partition because their deadlines have passed.
-type Expiry struct {
-	Partition []byte
-	Keys      [][]byte
-}
-
-func (*Expiry) kind() recordKind { return kindExpiry }
-
-func (e *Expiry) append(payload []byte) []byte {
-	payload = wire.AppendBytes(payload, e.Partition)
-	for _, key := range e.Keys {
-		payload = wire.AppendBytes(payload, key)
-	}
-	return payload
-}
-
-func (e *Expiry) decode(body *wire.Decoder) {
-	e.Partition = cross.DecodePartition(body)
-	for body.More() {
-		key := body.Bytes()
-		if e.Keys = append(e.Keys, key); !isName(key, wire.MaxKey) {
-			body.Fail()
-		}
-	}
-}
-
-func (e *Expiry) apply(r *entryReader) {
-	partition := rows.NewPartition(e.Partition)
-	for _, key := range e.Keys {
-		r.changes = append(r.changes, change{partition.Key(rows.Data, key), wire.Value{Version: r.version}})
-	}
-}
 
 // timing is what the entry being made knows of the clocks. Lifetimes count from the later of the head's clock
 // and that of most members of the service, and end by the earlier. So one wrong clock makes no key die early.
@@ -79,7 +45,7 @@ func (x *execution) readClocks() {
 	if now.Lag >= 0 {
 		x.timing.latest = now.Wall.Add(now.Lag)
 	}
-	if x.accessIn(&x.overlay.meta) == cluster.Unrestricted && now.Shortage.State < cluster.DiskOverfull {
+	if x.accessIn(&x.overlay.Meta) == cluster.Unrestricted && now.Shortage.State < cluster.DiskOverfull {
 		x.timing.due = max(wire.Deadline(now.confirmed()), nothingDue)
 	}
 }
@@ -90,16 +56,16 @@ func (s *Shard) dueFor(reads bool) wire.Deadline {
 	switch {
 	case !reads:
 		return s.timing.due
-	case s.applied.origin.Frozen:
+	case s.applied.Origin.Frozen:
 		return nothingDue
 	}
-	return max(wire.Deadline(s.applied.time), s.expiries.present, nothingDue)
+	return max(wire.Deadline(s.applied.Time), s.expiries.present, nothingDue)
 }
 
 // SeeTime gives reads the node's clock, and reports whether any key may be due by that.
 func (s *Shard) SeeTime(now time.Time) (due bool) {
 	e := &s.expiries
-	e.present = wire.Deadline(clockAt(now))
+	e.present = wire.Deadline(record.ClockAt(now))
 	return s.usable() && e.first.Earlier(s.rows.NextDeadline()).Before(e.present)
 }
 
@@ -109,7 +75,7 @@ func (v *view) Now() (wire.Deadline, error) {
 	if t.latest.IsZero() {
 		return 0, errNoClocks
 	}
-	return wire.Deadline(clockAt(t.latest.Add(max(v.call.Arrived-t.mono, 0)))), nil
+	return wire.Deadline(record.ClockAt(t.latest.Add(max(v.call.Arrived-t.mono, 0)))), nil
 }
 
 // runOnLiveKeys is run, after the expiry of the due keys that the call names and of the overdue ones in its ranges.
@@ -189,7 +155,7 @@ func (x *execution) logExpiry(keys [][]byte) {
 		return
 	}
 	slices.SortFunc(keys, bytes.Compare)
-	expiry := Expiry{x.view.partition.Name, slices.CompactFunc(keys, bytes.Equal)}
+	expiry := record.Expiry{Partition: x.view.partition.Name, Keys: slices.CompactFunc(keys, bytes.Equal)}
 	x.log(&expiry)
 	x.names += len(expiry.Partition) * len(expiry.Keys)
 	x.env.expired.Add(uint64(len(expiry.Keys)))

@@ -15,6 +15,8 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn/plain"
 )
 
@@ -80,9 +82,9 @@ func (r *replica) keys() plain.Partition {
 	return all
 }
 
-func (r *replica) indexedDeadlines() (items []indexed) {
-	check(r.t, r.database().read(func(from reader) (err error) {
-		items, _, err = readDeadlines(from, indexed{}, 0, math.MaxInt)
+func (r *replica) indexedDeadlines() (items []engine.IndexItem) {
+	check(r.t, r.Database().Read(func(from engine.Reader) (err error) {
+		items, _, err = engine.ReadDeadlines(from, engine.IndexItem{}, 0, math.MaxInt)
 		return err
 	}))
 	return items
@@ -257,7 +259,7 @@ func TestAGetOfAKeyThatIsDueGoesToTheHead(t *testing.T) {
 	r := expiringReplica(t)
 	r.write(putFor("k", time.Second))
 	r.wait(time.Minute)
-	r.commitRecords(&Swept{nothingDue}) // it has the time, but no sweep comes with it
+	r.commitRecords(&record.Swept{Before: nothingDue}) // it has the time, but no sweep comes with it
 	read := readOf(wire.Op{Code: wire.OpGet, Key: []byte("k")})
 	if o := r.outcome(read); o.Reason != wire.ReasonHeld {
 		t.Errorf("a member answers %+v", o)
@@ -265,7 +267,7 @@ func TestAGetOfAKeyThatIsDueGoesToTheHead(t *testing.T) {
 	read.Queued = true
 	var got []byte
 	r.execute([]Call{{Request: read.Append(nil)}}, func(_ *Call, reply []byte) { got = bytes.Clone(reply) })
-	if want := (plain.Partition{}).Read(read, r.overlay.meta.version); !bytes.Equal(got, want) {
+	if want := (plain.Partition{}).Read(read, r.overlay.Meta.Version); !bytes.Equal(got, want) {
 		t.Errorf("the head answers %q, want %q", got, want)
 	}
 }
@@ -301,12 +303,12 @@ func TestALifetimeBeginsNoSoonerThanItsCallArrived(t *testing.T) {
 func TestNothingExpiresWhileAShardTakesNoDeletes(t *testing.T) {
 	r := expiringReplica(t)
 	r.write(putFor("k", time.Second))
-	r.commitRecords(&Switch{Kind: Freeze})
+	r.commitRecords(&record.Switch{Kind: record.Freeze})
 	r.wait(time.Minute)
 	if r.sweepAll(); r.get("k").Kind == wire.Missing {
 		t.Error("a frozen shard has expired a key")
 	}
-	r.commitRecords(&Switch{Kind: Thaw, After: 1})
+	r.commitRecords(&record.Switch{Kind: record.Thaw, After: 1})
 	r.clock.Shortage.State = cluster.DiskOverfull
 	if r.sweepAll(); len(r.keys()) != 1 {
 		t.Error("a shard on an overfull disk has expired a key")
@@ -358,7 +360,7 @@ func TestTheIndexKeepsAPastDeadlineThatWasNotAppliedAtASweep(t *testing.T) {
 	dated, _ := head.execute([]Call{{Request: commitAt(head.clock.Wall, 99, past).Append(nil)}}, func(*Call, []byte) {})
 	head.wait(sweptEvery)
 	swept, _ := head.execute(nil, nil)
-	if entry := must(Describe(swept)); !slices.ContainsFunc(entry.Records, func(r RecordDescription) bool { return r.Kind == "swept" }) {
+	if entry := must(record.Describe(swept)); !slices.ContainsFunc(entry.Records, func(r record.RecordDescription) bool { return r.Kind == "swept" }) {
 		t.Fatalf("the head has logged %+v", entry)
 	}
 	for _, payload := range [][]byte{dated, swept} {

@@ -17,8 +17,10 @@ import (
 	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/move"
+	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/feed"
 	"example.com/catena/internal/storage/store/packs"
+	"example.com/catena/internal/storage/store/record"
 )
 
 var hourOfFeed = changes.Settings{Keep: time.Hour, KeepValues: time.Minute, Size: 1 << 30}
@@ -28,7 +30,7 @@ var smallFeed = changes.Settings{Keep: time.Hour, KeepValues: time.Hour, Size: 1
 
 func feedReplica(t *testing.T) *replica {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 32<<20), "s")
-	r.commitRecords(&SetFeed{hourOfFeed})
+	r.commitRecords(&record.SetFeed{Settings: hourOfFeed})
 	return r
 }
 
@@ -98,7 +100,7 @@ func (c *consumer) mustMatch(r *replica) {
 	r.t.Helper()
 	want := map[[2]string]string{}
 	capture := r.Capture()
-	check(r.t, capture.Scan(Selection{KeysOnly: true}, Cursor{}, Visitor{Interrupt: func() {}, Record: func(row *Row, _ Cursor) error {
+	check(r.t, capture.Scan(engine.Selection{KeysOnly: true}, engine.Cursor{}, engine.Visitor{Interrupt: func() {}, Record: func(row *record.Row, _ engine.Cursor) error {
 		if c.question.Admits(row.Partition) {
 			want[[2]string{string(row.Partition), string(row.Name)}] = inWords(row.Value)
 		}
@@ -192,7 +194,7 @@ func TestARecordSaysWhatTheCommitKnew(t *testing.T) {
 	if want := []string{"gold true 10  ", "sword false 0  ", "sold true 0  sword", "hat true 0 red ", "blind false 0  "}; !slices.Equal(got, want) {
 		t.Errorf("the changes are %q, want %q", got, want)
 	}
-	if raw.catchUp(r); len(raw.records) != 2 || raw.records[1].Cause != changes.Refused || !wellFormed(raw.records[1].Verdict) {
+	if raw.catchUp(r); len(raw.records) != 2 || raw.records[1].Cause != changes.Refused || !record.WellFormed(raw.records[1].Verdict) {
 		t.Errorf("the raw records are %+v", raw.records)
 	}
 }
@@ -209,9 +211,9 @@ func (r *replica) idleFor(d time.Duration) {
 func (r *replica) settleFeed(done func(marks []feed.Mark) bool) {
 	r.t.Helper()
 	r.flush()
-	for began := time.Now(); !done(r.database().tail.Marks()); time.Sleep(time.Millisecond) {
+	for began := time.Now(); !done(r.Database().Tail.Marks()); time.Sleep(time.Millisecond) {
 		if time.Since(began) > patience {
-			r.t.Fatalf("the marks stay %+v", r.database().tail.Marks())
+			r.t.Fatalf("the marks stay %+v", r.Database().Tail.Marks())
 		}
 	}
 }
@@ -226,7 +228,7 @@ func TestTheFloorsRiseForAgeSizeAndRoom(t *testing.T) {
 	for name, press := range map[string]func(*replica){
 		"age": func(r *replica) { r.idleFor(45 * time.Minute) },
 		"size": func(r *replica) {
-			r.commitRecords(&SetFeed{changes.Settings{Keep: time.Hour, KeepValues: time.Hour, Size: r.FeedReach().Bytes - 1}})
+			r.commitRecords(&record.SetFeed{Settings: changes.Settings{Keep: time.Hour, KeepValues: time.Hour, Size: r.FeedReach().Bytes - 1}})
 		},
 		"room": func(r *replica) { r.clock.Shortage.Room = feed.Room{Scarce: true, Bytes: 1} },
 	} {
@@ -250,7 +252,7 @@ func TestTheFloorsRiseForAgeSizeAndRoom(t *testing.T) {
 func TestReplacedValuesStayUntilTheirOwnFloor(t *testing.T) {
 	r := feedReplica(t)
 	omitted := func() (count int) {
-		check(t, r.database().collector.Collect(t.Context()))
+		check(t, r.Database().Collector.Collect(t.Context()))
 		c := consumerFrom(changes.Oldest)
 		c.catchUp(r)
 		c.mustMatch(r)
@@ -275,7 +277,7 @@ func TestReplacedValuesStayUntilTheirOwnFloor(t *testing.T) {
 	if r.flush(); omitted() != 0 {
 		t.Fatal("a value has gone for its age, before its record")
 	}
-	r.commitRecords(&SetFeed{smallFeed})
+	r.commitRecords(&record.SetFeed{Settings: smallFeed})
 	r.idleFor(time.Second)
 	if r.flush(); omitted() != 5 {
 		t.Fatalf("%d values have gone, want all but the last", omitted())
@@ -303,7 +305,7 @@ func TestAConsumerStartsAtATimeInJoinedTables(t *testing.T) {
 func TestAPlaceFromALostHistoryIsRewound(t *testing.T) {
 	replicas := openReplicas(t, newEnv(t, vfs.NewMem(), 8<<20), "lost", "survivor")
 	lost, survivor := replicas[0], replicas[1]
-	lost.commitRecords(&SetFeed{hourOfFeed})
+	lost.commitRecords(&record.SetFeed{Settings: hourOfFeed})
 	lost.write(add("gold", 1))
 	survivor.catchUp(lost.log)
 	early, late := consumerFrom(changes.Oldest), consumerFrom(changes.Oldest)
@@ -326,17 +328,17 @@ func TestAFeedThatWasOffHasNoSilentGap(t *testing.T) {
 	r.write(add("gold", 1))
 	c := consumerFrom(changes.Oldest)
 	c.catchUp(r)
-	r.commitRecords(&SetFeed{})
+	r.commitRecords(&record.SetFeed{})
 	if r.write(add("gold", 1)); c.catchUp(r) != changes.Off {
 		t.Error("a feed that is off is read")
 	}
-	r.commitRecords(&SetFeed{hourOfFeed})
+	r.commitRecords(&record.SetFeed{Settings: hourOfFeed})
 	r.writeTable(add("gold", 1))
 	fresh := consumerFrom(changes.Oldest)
 	if fresh.catchUp(r); c.catchUp(r) != changes.TooOld || len(fresh.records) != 1 {
 		t.Errorf("the consumers have %+v and %+v", c.records, fresh.records)
 	}
-	r.commitRecords(&SetFeed{})
+	r.commitRecords(&record.SetFeed{})
 	r.settleFeed(func(marks []feed.Mark) bool { return len(marks) == 0 })
 }
 
@@ -346,11 +348,11 @@ func TestARefusalWhileTheFeedIsOffIsAGapForAnArchive(t *testing.T) {
 	archive := consumerFrom(changes.Oldest)
 	archive.question.Raw = true
 	archive.catchUp(r)
-	r.commitRecords(&SetFeed{})
+	r.commitRecords(&record.SetFeed{})
 	if o := r.write(wire.Op{Code: wire.OpExists, Key: []byte("sword")}); o.Status != wire.Refused {
 		t.Fatalf("the outcome is %+v", o)
 	}
-	r.commitRecords(&SetFeed{hourOfFeed})
+	r.commitRecords(&record.SetFeed{Settings: hourOfFeed})
 	if status := archive.catchUp(r); status != changes.TooOld {
 		t.Errorf("the archive lacks an outcome, and its page is %v", status)
 	}
@@ -362,20 +364,20 @@ func TestConsumersFollowARangeFromShardToShard(t *testing.T) {
 	shards[1].Shard = must(e.Open("1", 1, func() {}))
 	for _, r := range shards {
 		defer r.Close()
-		r.commitRecords(&SetFeed{hourOfFeed})
+		r.commitRecords(&record.SetFeed{Settings: hourOfFeed})
 	}
 	live, want := consumerFrom(changes.Now), []wire.Version(nil)
 	for i := range 5 {
 		from, to := cluster.ShardID(i%2), cluster.ShardID(1-i%2)
 		live.catchUp(shards...)
 		shards[from].commitRecords(setGold(int64(i)))
-		want = append(want, shards[from].applied.version)
-		shards[to].commitRecords(&Move{Message: move.Message{Verb: move.Offer, HashRange: cluster.HashOf("p").Alone(), Body: hourOfFeed.Append(nil)}})
+		want = append(want, shards[from].applied.Version)
+		shards[to].commitRecords(&record.Move{Message: move.Message{Verb: move.Offer, HashRange: cluster.HashOf("p").Alone(), Body: hourOfFeed.Append(nil)}})
 		shards[from].commitRecords(assignTo(to, 0))
 		if status := live.catchUp(shards...); status != changes.Unserved {
 			t.Fatalf("a range on its way is %v", status)
 		}
-		arrival := assignTo(to, shards[from].applied.version)
+		arrival := assignTo(to, shards[from].applied.Version)
 		arrival.From, shards[to].clock.Issuer.Epoch = from, cluster.Epoch(2+i)
 		shards[to].commitRecords(arrival)
 		for _, r := range shards {
@@ -401,19 +403,19 @@ func TestConsumersFollowARangeFromShardToShard(t *testing.T) {
 func TestReplicasAgreeOnTheFeedHoweverTheyFlush(t *testing.T) {
 	replicas := openReplicas(t, newEnv(t, vfs.NewMem(), 32<<20), "head", "follower")
 	head, follower, random := replicas[0], replicas[1], rand.New(rand.NewPCG(1, 2))
-	head.commitRecords(&SetFeed{hourOfFeed})
+	head.commitRecords(&record.SetFeed{Settings: hourOfFeed})
 	for i := range 300 {
 		if head.writeAtRandom(random); i%70 == 0 {
 			head.writeTable(add("gold", 1))
 			head.idleFor(25 * time.Minute)
 		}
 	}
-	head.commitRecords(new(ComputeChecksum))
+	head.commitRecords(new(record.ComputeChecksum))
 	follower.catchUp(head.log)
 	for _, r := range replicas {
 		r.until(func() bool { return r.Checksum().At == r.Applied() })
 	}
-	if a, b := head.Checksum(), follower.Checksum(); a != b || a.Err != nil || head.applied.feed.Floors.Records == 0 {
+	if a, b := head.Checksum(), follower.Checksum(); a != b || a.Err != nil || head.applied.Feed.Floors.Records == 0 {
 		t.Errorf("the checksums are %+v and %+v", a, b)
 	}
 }

@@ -13,15 +13,17 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/move"
+	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/feed"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/store/rows"
 )
 
 // hasValue flushes and collects, and reports whether the large value that a version gave the key "save" is still stored.
 func (r *replica) hasValue(version wire.Version) bool {
 	r.flush()
-	check(r.t, r.database().collector.Collect(r.t.Context()))
-	_, found, err := feedDatabase{r.database()}.Value(nil, rows.AppendStored(nil, rows.Data, []byte("p"), []byte("save")), version)
+	check(r.t, r.Database().Collector.Collect(r.t.Context()))
+	_, found, err := engine.FeedDatabase{Database: r.Database()}.Value(nil, rows.AppendStored(nil, rows.Data, []byte("p"), []byte("save")), version)
 	check(r.t, err)
 	return found
 }
@@ -34,13 +36,13 @@ func TestTheValuesOfARangeThatHasLeftStayWithTheirRecords(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			replicas := openReplicas(t, newEnv(t, vfs.NewMem(), 128<<20), "head", "follower")
 			head, follower, save := replicas[0], replicas[1], bytes.Repeat([]byte("s"), 1<<20)
-			head.commitRecords(&SetFeed{smallFeed})
+			head.commitRecords(&record.SetFeed{Settings: smallFeed})
 			version := head.writeTable(put("save", save))
-			if head.idleFor(time.Minute); head.applied.feed.Floors.Values < version {
+			if head.idleFor(time.Minute); head.applied.Feed.Floors.Values < version {
 				t.Fatal("the floor of the values has not risen")
 			}
-			erased := movedChange{space: rows.Data, partition: []byte("p"), name: []byte("save")}
-			head.commitRecords(assignTo(1, 0), &Move{Message: move.Message{Verb: move.Erase, Body: erased.append(nil)}})
+			erased := record.MovedChange{Space: rows.Data, Partition: []byte("p"), Name: []byte("save")}
+			head.commitRecords(assignTo(1, 0), &record.Move{Message: move.Message{Verb: move.Erase, Body: erased.Append(nil)}})
 			// The follower has the value and its erasure in one flush.
 			follower.catchUp(head.log)
 			for _, r := range replicas {
@@ -58,7 +60,7 @@ func TestTheValuesOfARangeThatHasLeftStayWithTheirRecords(t *testing.T) {
 			}
 			head.settleFeed(func(marks []feed.Mark) bool { return len(marks) == 2 })
 			press(head)
-			if head.idleFor(time.Minute); head.hasValue(version) || head.applied.feed.Floors.Records < version {
+			if head.idleFor(time.Minute); head.hasValue(version) || head.applied.Feed.Floors.Records < version {
 				t.Error("the value and its record have not gone together")
 			}
 		})
@@ -69,17 +71,17 @@ func TestWhatAnArchiveLacksGoesOnlyForItsAgeOrAtAnOperatorsWord(t *testing.T) {
 	for name, release := range map[string]func(*replica){
 		"archived": func(r *replica) { r.NoteArchived(changes.Slot{Archive: "slow", Time: r.clock.Wall.UnixMilli()}) },
 		"age":      func(r *replica) { r.pass(2 * time.Hour) },
-		"released": func(r *replica) { r.commitRecords(&SetSlot{changes.Slot{Archive: "slow"}}) },
-		"off":      func(r *replica) { r.commitRecords(&SetFeed{}) },
+		"released": func(r *replica) { r.commitRecords(&record.SetSlot{Slot: changes.Slot{Archive: "slow"}}) },
+		"off":      func(r *replica) { r.commitRecords(&record.SetFeed{}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			replicas := openReplicas(t, newEnv(t, vfs.NewMem(), 128<<20), "source", "target")
 			source, target := replicas[0], replicas[1]
-			source.commitRecords(&SetFeed{smallFeed})
+			source.commitRecords(&record.SetFeed{Settings: smallFeed})
 			source.NoteArchived(changes.Slot{Archive: "slow", Time: source.clock.Wall.UnixMilli() - 1000})
 			source.idleFor(time.Minute)
 			// The archive's command never hears of this shard.
-			target.commitRecords(&Move{Message: move.Message{Verb: move.Offer, HashRange: cluster.HashOf("q").Alone(), Body: offerFeed(&source.applied.feed)}})
+			target.commitRecords(&record.Move{Message: move.Message{Verb: move.Offer, HashRange: cluster.HashOf("q").Alone(), Body: record.OfferFeed(&source.applied.Feed)}})
 			for _, r := range replicas {
 				version := r.writeTable(put("save", bytes.Repeat([]byte("s"), 1<<20)))
 				r.writeTable(put("save", nil))
@@ -88,10 +90,10 @@ func TestWhatAnArchiveLacksGoesOnlyForItsAgeOrAtAnOperatorsWord(t *testing.T) {
 				r.clock.Shortage = Shortage{State: cluster.DiskFull, Node: "n1", Room: feed.Room{Scarce: true}}
 				r.idleFor(time.Minute)
 				r.NoteArchived(changes.Slot{Archive: "quick", Time: r.clock.Wall.UnixMilli()})
-				if r.idleFor(time.Minute); !r.hasValue(version) || r.applied.feed.Floors.Records >= version {
+				if r.idleFor(time.Minute); !r.hasValue(version) || r.applied.Feed.Floors.Records >= version {
 					t.Fatalf("the %s has dropped what the archive lacks", r.dir)
 				}
-				if _, err := r.ExecuteRecord(&Effects{Partition: []byte("p")}, r.now()); !errors.As(err, new(Shortage)) || !strings.Contains(err.Error(), "`catena feed --release slow`") {
+				if _, err := r.ExecuteRecord(&record.Effects{Partition: []byte("p")}, r.now()); !errors.As(err, new(Shortage)) || !strings.Contains(err.Error(), "`catena feed --release slow`") {
 					t.Errorf("a write to the full %s ends with %v", r.dir, err)
 				}
 				release(r)
@@ -107,7 +109,7 @@ func TestALateOrRepeatedChangeOfTheFeedDoesNothing(t *testing.T) {
 	r := feedReplica(t)
 	prepare := func(to changes.Settings) *ChangeFeed {
 		r.commitRecords(nil)
-		return &ChangeFeed{SetFeed{to}, r.Applied()}
+		return &ChangeFeed{record.SetFeed{Settings: to}, r.Applied()}
 	}
 	refuse := func(why string, change *ChangeFeed) {
 		if _, err := r.ExecuteRecord(change, r.now()); !errors.Is(err, errFeedChanged) {
@@ -124,8 +126,8 @@ func TestALateOrRepeatedChangeOfTheFeedDoesNothing(t *testing.T) {
 	foreign := prepare(changes.Settings{})
 	foreign.After.Epoch++
 	refuse("that another head has prepared", foreign)
-	if r.applied.feed.Settings != hourOfFeed {
-		t.Errorf("the settings are %+v", r.applied.feed.Settings)
+	if r.applied.Feed.Settings != hourOfFeed {
+		t.Errorf("the settings are %+v", r.applied.Feed.Settings)
 	}
 }
 

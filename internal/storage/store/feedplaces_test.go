@@ -12,6 +12,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store/feed"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // readOnce returns where one page leads a place in the partition "p", for a consumer from the oldest.
@@ -25,8 +26,8 @@ func (r *replica) readOnce(stage changes.Stage, version wire.Version) (changes.S
 func TestAnArrivalIsNotTakenForADroppedDeparture(t *testing.T) {
 	r := feedReplica(t)
 	r.commitRecords(assignTo(1, 0))
-	left := r.applied.version
-	r.commitRecords(&Effects{Partition: []byte("neighbour")}, &SetFeed{}, &SetFeed{hourOfFeed})
+	left := r.applied.Version
+	r.commitRecords(&record.Effects{Partition: []byte("neighbour")}, &record.SetFeed{}, &record.SetFeed{Settings: hourOfFeed})
 	back := assignTo(0, left+100)
 	back.From = 2
 	r.commitRecords(back)
@@ -41,7 +42,7 @@ func TestAHandoverThatOneSideHasLostIsNotWaitedFor(t *testing.T) {
 	arrival.From = 1
 	r.commitRecords(arrival)
 	// A source that has lost its release gives the range up again, at a later version.
-	if status, _ := r.readOnce(changes.Arriving, r.applied.version+100); status != changes.Rewound {
+	if status, _ := r.readOnce(changes.Arriving, r.applied.Version+100); status != changes.Rewound {
 		t.Errorf("a place that follows is %v", status)
 	}
 	source := feedReplica(t)
@@ -54,8 +55,8 @@ func TestAHandoverThatOneSideHasLostIsNotWaitedFor(t *testing.T) {
 
 func TestTheFeedOfALostRangeBeginsWhereItWasOpened(t *testing.T) {
 	r := feedReplica(t)
-	r.commitRecords(&Move{Message: move.Message{Verb: move.Claim, HashRange: cluster.HashOf("p").Alone()}})
-	if _, next := r.readOnce(changes.Starting, 0); next.Stage != changes.Reading || next.Version != r.applied.version {
+	r.commitRecords(&record.Move{Message: move.Message{Verb: move.Claim, HashRange: cluster.HashOf("p").Alone()}})
+	if _, next := r.readOnce(changes.Starting, 0); next.Stage != changes.Reading || next.Version != r.applied.Version {
 		t.Errorf("the place becomes %+v", next)
 	}
 }
@@ -69,8 +70,8 @@ func TestAConsumerFromTheOldestHasAHeadStart(t *testing.T) {
 	r.idleFor(58 * time.Minute)
 	c := consumerFrom(changes.Oldest)
 	c.step(r)
-	floor := r.applied.feed.Floors.Records
-	if r.idleFor(30 * time.Second); r.applied.feed.Floors.Records == floor {
+	floor := r.applied.Feed.Floors.Records
+	if r.idleFor(30 * time.Second); r.applied.Feed.Floors.Records == floor {
 		t.Fatal("the floor stands still")
 	}
 	if status := c.catchUp(r); status != changes.Served || len(c.records) != 6 {
@@ -80,7 +81,7 @@ func TestAConsumerFromTheOldestHasAHeadStart(t *testing.T) {
 
 func TestTheEndsOfDecisionsAreNoTransactions(t *testing.T) {
 	o := newOffice(t)
-	o.commitRecords(&SetFeed{hourOfFeed})
+	o.commitRecords(&record.SetFeed{Settings: hourOfFeed})
 	for _, key := range []string{"a", "b", "c"} {
 		o.begin("home", add(key, 1), in("p", credit(key, 1)))
 	}
@@ -111,7 +112,7 @@ func TestTheOldestStartAsksEachShardThatARangeHasPassed(t *testing.T) {
 	r := feedReplica(t)
 	first := r.write(add("gold", 1)).Version
 	r.commitRecords(assignTo(1, 0))
-	left := r.applied.version
+	left := r.applied.Version
 	back := assignTo(0, left+100)
 	back.From = 1
 	r.commitRecords(back)

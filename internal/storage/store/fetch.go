@@ -10,8 +10,9 @@ import (
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/packs"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/store/rows"
 	"example.com/catena/internal/storage/txn"
 )
@@ -35,9 +36,9 @@ const (
 // fetch is what a parked call needs from the disk and what has been read for it.
 // It belongs to a worker while the call is parked, and otherwise to the owner.
 type fetch struct {
-	db *database
+	db *engine.Database
 	// base is a flush that every read is sure to have seen.
-	base      flushCount
+	base      engine.FlushCount
 	partition []byte
 	// request and names hold the bytes of the call and of its keys, since the caller may reuse its own.
 	request, names []byte
@@ -50,7 +51,7 @@ type fetch struct {
 	rows                []fetchedRow
 	pages               []*page
 	rowsRead, pagesRead int
-	expiring            *expiringID
+	expiring            *engine.ExpiringID
 
 	// size is the bytes that have been read, and replied those of the reply so far.
 	size, replied, trips int
@@ -69,7 +70,7 @@ type fetch struct {
 // fetchPool spares a node with a small heap most of its collections, since nearly every call on cold data needs a fetch.
 var fetchPool = sync.Pool{New: func() any { return new(fetch) }}
 
-func newFetch(db *database, base flushCount) *fetch {
+func newFetch(db *engine.Database, base engine.FlushCount) *fetch {
 	f := fetchPool.Get().(*fetch)
 	f.db, f.base = db, base
 	return f
@@ -132,16 +133,6 @@ type page struct {
 	next *page
 }
 
-// expiringID is the search for one ID.
-type expiringID struct {
-	void    voidIDs
-	id      wire.UUID
-	read    bool
-	verdict []byte
-	// The disk had no ID with a time from emptyFrom up to emptyUntil.
-	emptyFrom, emptyUntil ids.Millis
-}
-
 // keep returns a part of the request in memory that lasts as long as the call.
 func (f *fetch) keep(name []byte) []byte {
 	if f.ownsRequest {
@@ -178,11 +169,11 @@ func (f *fetch) pageFor(wanted *page) *page {
 }
 
 // fetchAll reads what the calls want.
-func fetchAll(d *database, calls []Call) error {
-	if err := d.context().Err(); err != nil {
+func fetchAll(d *engine.Database, calls []Call) error {
+	if err := d.Context().Err(); err != nil {
 		return err
 	}
-	return d.read(func(r reader) error {
+	return d.Read(func(r engine.Reader) error {
 		for i := range calls {
 			f := calls[i].fetch
 			f.call = &calls[i]
@@ -195,29 +186,29 @@ func fetchAll(d *database, calls []Call) error {
 	})
 }
 
-func (f *fetch) read(r reader) error {
+func (f *fetch) read(r engine.Reader) error {
 	if err := f.readRows(r); err != nil {
 		return err
 	}
 	if err := f.readPages(r); err != nil {
 		return err
 	}
-	return f.expiring.find(r, f.partition)
+	return f.expiring.Find(r, f.partition)
 }
 
-// readRow first reserves memory for the row, beside unfinished bytes of a page.
+// ReadRow first reserves memory for the row, beside unfinished bytes of a page.
 func (f *fetch) readRow(key, stored []byte, content bool, unfinished int, use func(v wire.Value, partial bool)) error {
 	size := len(stored)
 	if p := (packs.Pointer{}); content && packs.IsPointer(stored) && p.Decode(stored) == nil {
 		size = p.Size
 	}
-	if err := f.call.reserve(&f.db.ledger().Reads, f.replied+f.size+unfinished+size); err != nil {
+	if err := f.call.reserve(&f.db.Ledger().Reads, f.replied+f.size+unfinished+size); err != nil {
 		return err
 	}
-	return f.db.readRow(key, stored, content, use)
+	return f.db.ReadRow(key, stored, content, use)
 }
 
-func (f *fetch) readRows(r reader) error {
+func (f *fetch) readRows(r engine.Reader) error {
 	wanted := f.rows[f.rowsRead:]
 	// Of two wishes for one key the larger comes first, and is kept.
 	slices.SortFunc(wanted, func(a, b fetchedRow) int {
@@ -240,8 +231,8 @@ func (f *fetch) readRows(r reader) error {
 		if err != nil {
 			return err
 		}
-		if row.key.Space == spaceNamed && stored != nil && len(row.value.Bytes) <= fingerprintSize {
-			return corrupt("the record of a request ID")
+		if row.key.Space == record.SpaceNamed && stored != nil && len(row.value.Bytes) <= record.FingerprintSize {
+			return record.Corrupt("the record of a request ID")
 		}
 		f.size += len(row.value.Bytes)
 	}
@@ -266,7 +257,7 @@ func (p *page) stopAt(name []byte) {
 }
 
 // readPages reads the first wanted page, and others up to guessedPages.
-func (f *fetch) readPages(r reader) error {
+func (f *fetch) readPages(r engine.Reader) error {
 	first, size := f.pagesRead, 0
 	for _, p := range f.pages[:first] {
 		size += len(p.rows)
@@ -289,7 +280,7 @@ func (f *fetch) readPages(r reader) error {
 	return nil
 }
 
-func (p *page) read(f *fetch, r reader) error {
+func (p *page) read(f *fetch, r engine.Reader) error {
 	prefix := rows.AppendStored(nil, rows.Data, f.partition, nil)
 	end := wire.PrefixEnd(prefix)
 	if len(p.end) > 0 {
@@ -354,8 +345,53 @@ func (p *page) release() {
 
 var pageScratch = sync.Pool{New: func() any { return new([]byte) }}
 
-func (p *page) notePassed(r reader) {
+func (p *page) notePassed(r engine.Reader) {
 	if passed := r.Passed(); passed >= rows.LeastGap {
 		p.rows = (&wire.Value{Kind: wire.Counter, Counter: passed}).Append(wire.AppendBytes(p.rows, ""))
 	}
+}
+
+var errTooMuch = errors.New("the request has to read more than 48 MiB of keys and values")
+
+// makeRoom is for a call that still lacks something after maxFetch has been read for it. Much
+// of that may be guesses, or belong to changes that are passing. So the call is invalid only
+// if what it has used is too much, and would be at another attempt too.
+func (v *view) makeRoom() error {
+	f := v.fetch
+	switch f.shed(); {
+	case f.size <= maxFetch:
+		return nil
+	case v.outdated:
+		v.shard.flushNow()
+		return errBusy
+	}
+	return errTooMuch
+}
+
+// shed frees the pages that the last run did not use, and the large values that no
+// run has stopped for. From then on each trip reads only what has stopped the call.
+func (f *fetch) shed() {
+	f.frugal = true
+	f.dropPages(func(p *page) bool { return p.usedAfter != f.trips })
+	for i := range f.rows {
+		if row := &f.rows[i]; !row.needed && record.IsLargeValue(row.key.Space, len(row.value.Bytes)) {
+			f.size -= len(row.value.Bytes)
+			row.value.Bytes, row.partial = nil, true
+		}
+	}
+}
+
+// dropPages is for a fetch whose pages have all been read.
+func (f *fetch) dropPages(needless func(*page) bool) {
+	kept := f.pages[:0]
+	for _, p := range f.pages {
+		if needless(p) {
+			f.size -= len(p.rows)
+			p.release()
+		} else {
+			kept = append(kept, p)
+		}
+	}
+	clear(f.pages[len(kept):])
+	f.pages, f.pagesRead = kept, len(kept)
 }

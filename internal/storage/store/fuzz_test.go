@@ -1,7 +1,6 @@
 package store
 
 import (
-	"reflect"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,7 +8,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
-	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func sampleRequests() (encoded [][]byte) {
@@ -60,7 +59,7 @@ func FuzzEntry(f *testing.F) {
 		f.Add(e.Payload)
 	}
 	f.Add(checksumPayload)
-	f.Add([]byte{taggedFormat + 1})
+	f.Add([]byte{record.TaggedFormat + 1})
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		withReplica(t, vfs.NewMem(), "s", func(r *replica) {
 			if applied := r.Apply(cluster.Entry{Position: cluster.Position{Epoch: 1, Seq: 1}, Payload: payload}); applied == r.Damaged() {
@@ -71,31 +70,5 @@ func FuzzEntry(f *testing.F) {
 				}
 			}
 		})
-	})
-}
-
-// FuzzStored checks that what the decoders of the database's values accept survives a round trip.
-func FuzzStored(f *testing.F) {
-	for _, level := range []release.Level{release.Level0, release.Level1} {
-		origin := Origin{Stage: Restoring, Backup: "b", Loaded: map[cluster.ShardID]uint64{3: 4}, Frozen: true, Switches: 5}
-		f.Add((&meta{level: level, shard: 1, version: 2}).append(nil))
-		f.Add((&meta{level: level, time: 6, issuer: cluster.Issuer{Era: 7, Epoch: 8}, origin: origin}).append(nil))
-	}
-	f.Add((&wire.Value{Kind: wire.Counter, Version: 1, Counter: -1}).Append(nil))
-	f.Add((&ids.Record{Partition: []byte("p"), ID: make([]byte, 16), Verdict: []byte("verdict")}).Append(nil))
-	f.Fuzz(func(t *testing.T, b []byte) {
-		var m, again meta
-		if m.decode(b) == nil {
-			if check(t, again.decode(m.append(nil))); !reflect.DeepEqual(m, again) {
-				t.Fatalf("%+v became %+v", m, again)
-			}
-		}
-		var v wire.Value
-		if decodeValue(b, &v) == nil {
-			check(t, decodeValue(v.Append(nil), &v))
-		}
-		if verdict, _ := ids.Search(b, []byte("p"), make([]byte, 16)); len(verdict) >= max(len(b), 1) {
-			t.Fatal("a verdict is as long as its record")
-		}
 	})
 }

@@ -9,10 +9,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 func TestTheLargestOutcomeReplaysFromTheDisk(t *testing.T) {
-	r := openReplica(t, newEnv(t, vfs.NewMem(), MinMemory), "s")
+	r := openReplica(t, newEnv(t, vfs.NewMem(), engine.MinMemory), "s")
 	ops := slices.Repeat([]wire.Op{{Code: wire.OpSetCounter, Key: []byte("n"), N: math.MinInt64}}, wire.MaxOps-2)
 	ops = append(ops, put("k", make([]byte, wire.MaxGot-4)), wire.Op{Code: wire.OpGet, Key: []byte("k")})
 	for _, name := range [][]byte{nil, bytes.Repeat([]byte("i"), wire.MaxID)} {

@@ -9,6 +9,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -65,9 +66,9 @@ func (x *execution) hold(r *request, m *cross.Message) error {
 	switch {
 	case x.view.call.turn.Expired:
 		return errHeld
-	case x.overlay.meta.origin.Cessions.Ceded():
+	case x.overlay.Meta.Origin.Cessions.Ceded():
 		return restriction(cluster.Ceded)
-	case r.Kind != wire.KindRead && x.overlay.meta.origin.Frozen:
+	case r.Kind != wire.KindRead && x.overlay.Meta.Origin.Frozen:
 		return restriction(cluster.Frozen)
 	case r.Kind != wire.KindRead && x.now.Shortage.bars(r):
 		return x.shortage()
@@ -112,10 +113,10 @@ func (x *execution) hold(r *request, m *cross.Message) error {
 	if fits, err := x.checkRoom(r, m, size+cross.UseSize*len(held.Uses)); !fits {
 		return err
 	}
-	if err := x.view.call.reserve(&x.env.ledger.Reads, size); err != nil {
+	if err := x.view.call.reserve(&x.env.Ledger.Reads, size); err != nil {
 		return err
 	}
-	x.logPending(spaceHolds, r.Partition, m.Name, x.encoded)
+	x.logPending(record.SpaceHolds, r.Partition, m.Name, x.encoded)
 	h.Held(m, x.reply, leftOut, x.ahead)
 	return nil
 }
@@ -134,7 +135,7 @@ func (x *execution) awaitPart(r *request) (*request, error) {
 }
 
 func (x *execution) voteUnheld(m *cross.Message, leftOut int) error {
-	if !x.head.VoteUnheld(m, x.reply, leftOut, x.overlay.meta.version, x.now.At.Seq, x.applied.position.Seq) {
+	if !x.head.VoteUnheld(m, x.reply, leftOut, x.overlay.Meta.Version, x.now.At.Seq, x.applied.Position.Seq) {
 		return errBusy
 	}
 	return nil
@@ -209,10 +210,10 @@ func (f following) Get(name []byte, content bool, value *wire.Value) error {
 
 // waited returns how long ago a hold's call reached its home. One that a restore has brought is older than any of this cluster.
 func (x *execution) waited(held *cross.Hold) ids.Millis {
-	if held.Ticket <= x.overlay.meta.inherited {
-		return x.header.time
+	if held.Ticket <= x.overlay.Meta.Inherited {
+		return x.header.Time
 	}
-	return max(x.header.time-clockAt(time.Unix(0, int64(held.Age))), 0)
+	return max(x.header.Time-record.ClockAt(time.Unix(0, int64(held.Age))), 0)
 }
 
 // settle applies a part that its home has committed. No freeze and no full disk stops it, since the commit has happened.
@@ -231,9 +232,9 @@ func (x *execution) settle(r *request, m *cross.Message) error {
 		}
 		x.leaveTrace(held)
 		record := &x.settled
-		record.name, record.label, record.waited, record.Partition = m.Name[:], held.Label, x.waited(held), r.Partition
+		record.Name, record.Label, record.Waited, record.Partition = m.Name[:], held.Label, x.waited(held), r.Partition
 		record.Prefixes, record.Writes = held.SettleInto(record.Writes, m.Body)
-		record.notes = append(append(record.notes[:0], held.Notes...), credited.Notes...)
+		record.Notes = append(append(record.Notes[:0], held.Notes...), credited.Notes...)
 		record.Writes = append(record.Writes, credited.Writes...)
 		x.log(record)
 		x.names += len(r.Partition) * len(record.Writes)

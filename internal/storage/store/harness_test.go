@@ -13,6 +13,8 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // patience is how long a test waits for an event before it calls the store stuck.
@@ -21,7 +23,7 @@ const patience = time.Minute
 var startClock = Now{Level: release.Highest, Wall: time.UnixMilli(1_800_000_000_000), Window: time.Hour}
 
 // checksumPayload has no time, so replicas with different clocks can each apply it.
-var checksumPayload = []byte{untaggedFormat, byte(untaggedChecksum), 0}
+var checksumPayload = []byte{record.UntaggedFormat, byte(record.UntaggedChecksum), 0}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -38,13 +40,13 @@ func check(t testing.TB, err error) {
 }
 
 func newEnv(t testing.TB, fs vfs.FS, memory int64) *Env {
-	e := must(NewEnv(Options{FS: fs, Memory: memory, Fatal: func(err error) { t.Errorf("fatal: %v", err) }}))
+	e := must(NewEnv(engine.Options{FS: fs, Memory: memory, Fatal: func(err error) { t.Errorf("fatal: %v", err) }}))
 	e.SetShards(1)
 	t.Cleanup(func() {
-		if used := e.pool.Used(); used != 0 && !t.Failed() {
+		if used := e.Pool.Used(); used != 0 && !t.Failed() {
 			t.Errorf("%d bytes of table memory leaked", used)
 		}
-		if reserved := e.ledger.Reserved(); reserved != 0 && !t.Failed() {
+		if reserved := e.Ledger.Reserved(); reserved != 0 && !t.Failed() {
 			t.Errorf("%d bytes are still reserved", reserved)
 		}
 		check(t, e.Close())
@@ -159,7 +161,7 @@ func (r *replica) chill() {
 // now is for the replica's next entry.
 func (r *replica) now() Now {
 	now := r.clock
-	now.At = cluster.Position{Epoch: max(r.Applied().Epoch, 1), Seq: r.Applied().Seq + cluster.Seq(r.overlay.unapplied()) + 1}
+	now.At = cluster.Position{Epoch: max(r.Applied().Epoch, 1), Seq: r.Applied().Seq + cluster.Seq(r.overlay.Unapplied()) + 1}
 	return now
 }
 
@@ -173,7 +175,7 @@ func (r *replica) execute(calls []Call, reply func(*Call, []byte)) (payload []by
 }
 
 // commitRecords gives each an entry.
-func (r *replica) commitRecords(records ...Record) {
+func (r *replica) commitRecords(records ...record.Record) {
 	for _, record := range records {
 		r.commitPayload(must(r.ExecuteRecord(record, r.now())).Payload)
 	}
@@ -200,7 +202,7 @@ func (r *replica) executeAll(calls []Call, reply func(*Call, []byte)) {
 			used, _ = r.Read(calls, reply)
 		} else {
 			var payload []byte
-			if payload, used = r.execute(calls, reply); payload != nil && r.overlay.unapplied() == 1 {
+			if payload, used = r.execute(calls, reply); payload != nil && r.overlay.Unapplied() == 1 {
 				r.commitPayload(payload)
 			}
 		}
@@ -280,7 +282,7 @@ func (r *replica) trySnapshot() ([]byte, error) {
 		case <-r.owner.woken:
 			r.owner.poll()
 		case err := <-written:
-			r.wake() // in case a wake for Warmed was used up here
+			r.Wake() // in case a wake for Warmed was used up here
 			return stream.Bytes(), err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -51,7 +52,7 @@ func (x *execution) awaitVotes(r *request) error {
 	case t.Expired && !t.HasVotes():
 		return x.wait(t)
 	}
-	if err := x.view.call.reserveForVotes(&x.env.ledger.Votes, x.head.RoomForReplies(t)); err != nil {
+	if err := x.view.call.reserveForVotes(&x.env.Ledger.Votes, x.head.RoomForReplies(t)); err != nil {
 		return err
 	}
 	var all bool
@@ -89,7 +90,7 @@ func (x *execution) runPart(state txn.State, r *request, version wire.Version) (
 // readPart leaves in x.reply what a read finds in the newest state. share is as txn.Executor.Share.
 func (x *execution) readPart(r *request, share int) (err error) {
 	x.executor.Share = share
-	x.reply, err = x.executor.Read(x.reply[:0], &x.view, r.ops[:r.guards], r.ops[r.guards:], x.overlay.meta.version)
+	x.reply, err = x.executor.Read(x.reply[:0], &x.view, r.ops[:r.guards], r.ops[r.guards:], x.overlay.Meta.Version)
 	x.executor.Share = 0
 	return x.view.orSpoiled(err)
 }
@@ -129,7 +130,7 @@ func (x *execution) commitWhole(r *request) (_ *txn.Result, moved [][]byte, _ er
 func (x *execution) decide(r *request, moved [][]byte) {
 	c := x.head.Decide(x.view.call.turn, moved[1:])
 	x.encoded = c.Append(x.encoded[:0])
-	x.logPending(spaceDecisions, r.Partition, c.Name(), x.encoded)
+	x.logPending(record.SpaceDecisions, r.Partition, c.Name(), x.encoded)
 	x.head.Decided(c)
 }
 

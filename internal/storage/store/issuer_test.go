@@ -7,6 +7,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func TestVersionsJumpOnceInAnEra(t *testing.T) {
@@ -72,10 +73,10 @@ func TestAnIdleShardTakesARestoreInAnyEra(t *testing.T) {
 	if payload, _ := r.execute(nil, nil); payload != nil {
 		t.Fatal("a tick is logged")
 	}
-	r.commitRecords(&BeginRestore{Backup: "b", Version: 1 << 55}, &FinishRestore{Backup: "b"})
+	r.commitRecords(&record.BeginRestore{Backup: "b", Version: 1 << 55}, &record.FinishRestore{Backup: "b"})
 	first := r.write(add("gold", 1)).Version
 	r.chill()
-	if next := r.write(add("gold", 1)).Version; first <= 1<<55 || next != first+1 || r.Origin().Stage != Restored {
+	if next := r.write(add("gold", 1)).Version; first <= 1<<55 || next != first+1 || r.Origin().Stage != record.Restored {
 		t.Errorf("the versions are %d and %d, and the origin is %+v", first, next, r.Origin())
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // ids.Judge decides what becomes of a call. This file reads what it needs, and words its refusals.
@@ -57,10 +58,10 @@ func (r *request) asCall() ids.Call {
 
 // shardState has nothing of any one ID.
 func (x *execution) shardState() ids.State {
-	m := &x.overlay.meta
+	m := &x.overlay.Meta
 	return ids.State{
-		Time: x.shardTime(), Clock: x.clock, Edge: m.horizon.Edge, Window: ids.Millis(x.now.Window.Milliseconds()),
-		Earliest: m.earliestAt(x.header.level), Frozen: m.origin.Frozen, Unchecked: x.uncheckedBefore(m),
+		Time: x.shardTime(), Clock: x.clock, Edge: m.Horizon.Edge, Window: ids.Millis(x.now.Window.Milliseconds()),
+		Earliest: m.EarliestAt(x.header.Level), Frozen: m.Origin.Frozen, Unchecked: x.uncheckedBefore(m),
 	}
 }
 
@@ -71,14 +72,14 @@ func (x *execution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict []by
 	switch {
 	case c.Named:
 		if err = x.expireID(r); err == nil {
-			err = x.view.get(new(x.view.partition.Key(spaceNamed, r.Name)), true, &row)
+			err = x.view.get(new(x.view.partition.Key(record.SpaceNamed, r.Name)), true, &row)
 		}
 		// The end of a row can move the shard's times.
-		s.Time, s.Earliest = x.shardTime(), max(s.Earliest, x.overlay.meta.earliest)
+		s.Time, s.Earliest = x.shardTime(), max(s.Earliest, x.overlay.Meta.Earliest)
 	case x.isPastWindow(r):
 		return nil, nil
 	default:
-		if row.Bytes, err = x.view.verdict(r.id()); err == nil && !IsApplied(row.Bytes) {
+		if row.Bytes, err = x.view.verdict(r.id()); err == nil && !record.IsApplied(row.Bytes) {
 			s.StandIn, err = x.hasStandIn(r, row.Bytes != nil)
 		}
 	}
@@ -90,19 +91,19 @@ func (x *execution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict []by
 		s.Mark = r.mark
 	}
 	if err == nil && c.Named && !s.Recorded && c.ReliesOnGuests() {
-		s.Trace, err = x.traceAt(homeTraceName(r.Partition, r.Name))
+		s.Trace, err = x.traceAt(record.HomeTraceName(r.Partition, r.Name))
 	}
 	return row.Bytes, err
 }
 
 func (x *execution) outcomeOf(r *request, row *wire.Value) (o ids.Outcome, err error) {
 	verdict := row.Bytes
-	if o.End, o.TooOld = ids.Millis(row.Deadline), wire.Status(outcomeIn(verdict)[0]) == wire.TooOld; o.TooOld {
+	if o.End, o.TooOld = ids.Millis(row.Deadline), wire.Status(record.OutcomeIn(verdict)[0]) == wire.TooOld; o.TooOld {
 		return o, nil
 	}
-	guests := guestsIn(verdict)
-	o.Stamp, o.OtherBody, o.Hidden = stampIn(verdict), !answers(verdict, &r.Request), guests != nil && !x.view.call.maySee(r, guests)
-	if r.mayBeUndone(&x.overlay.meta, verdict) {
+	guests := record.GuestsIn(verdict)
+	o.Stamp, o.OtherBody, o.Hidden = record.StampIn(verdict), !record.Answers(verdict, &r.Request), guests != nil && !x.view.call.maySee(r, guests)
+	if r.mayBeUndone(&x.overlay.Meta, verdict) {
 		o.Undone, err = x.hasTombstone(r)
 	}
 	return o, err

@@ -10,6 +10,7 @@ import (
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/feed"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func wantParts(r *replica, since int64, status changes.Status, parts int) {
@@ -32,7 +33,7 @@ func (o *office) payAmongTrades() {
 
 func TestWithNoFeedOnlyPartsAreKept(t *testing.T) {
 	o := newOffice(t)
-	if o.begin("p", add("gold", 1)); o.applied.feed.Used() {
+	if o.begin("p", add("gold", 1)); o.applied.Feed.Used() {
 		t.Error("a trade in one partition has left a record")
 	}
 	wantParts(o.replica, 1, changes.Served, 0)
@@ -54,7 +55,7 @@ func TestWithNoFeedOnlyPartsAreKept(t *testing.T) {
 	}
 
 	o.pass(time.Second)
-	o.commitRecords(&SetFeed{hourOfFeed}, &SetFeed{})
+	o.commitRecords(&record.SetFeed{Settings: hourOfFeed}, &record.SetFeed{})
 	o.payAmongTrades()
 	wantParts(o.replica, second, changes.TooOld, 0)
 	wantParts(o.replica, changes.Oldest, changes.Served, 2)
@@ -64,7 +65,7 @@ func TestTurningTheFeedOnKeepsTheParts(t *testing.T) {
 	o := newOffice(t)
 	o.payAmongTrades()
 	o.idleFor(2 * time.Hour)
-	o.commitRecords(&SetFeed{hourOfFeed})
+	o.commitRecords(&record.SetFeed{Settings: hourOfFeed})
 	o.payAmongTrades()
 	o.chill()
 	o.settleFeed(func(marks []feed.Mark) bool { return len(marks) > 0 })
@@ -111,7 +112,7 @@ func TestWithNoFeedPartsHaveNoNewValuesAndCanBeDropped(t *testing.T) {
 			t.Errorf("a part has %+v", change)
 		}
 	}
-	o.commitRecords(&SetFeed{})
+	o.commitRecords(&record.SetFeed{})
 	wantParts(o.replica, changes.Oldest, changes.Served, 0)
 	o.payAmongTrades()
 	wantParts(o.replica, changes.Oldest, changes.Served, 2)

@@ -15,7 +15,9 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/packs"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/store/rows"
 )
 
@@ -57,15 +59,15 @@ func (s saves) size() (size int) {
 func (r *replica) packSizes() (sizes []int) {
 	r.t.Helper()
 	r.flush()
-	d := r.database()
-	check(r.t, d.collector.Collect(r.t.Context()))
+	d := r.Database()
+	check(r.t, d.Collector.Collect(r.t.Context()))
 	var end []byte
-	for _, table := range must(d.disk.Tables([]byte{packs.Space}, []byte{0xff})) {
+	for _, table := range must(d.Disk.Tables([]byte{packs.Space}, []byte{0xff})) {
 		if table.First[0] != packs.Space || bytes.Compare(table.First, end) <= 0 {
 			r.t.Fatalf("the table from %q overlaps another", table.First)
 		}
 		size := 0
-		check(r.t, d.disk.Read(func(reader *disk.Reader) error {
+		check(r.t, d.Disk.Read(func(reader *disk.Reader) error {
 			return reader.Scan(table.First, table.Last, func(_, value []byte) (bool, error) { size += len(value); return true, nil })
 		}))
 		sizes, end = append(sizes, size), table.Last
@@ -179,12 +181,12 @@ func TestCrashAtEveryFileOperationOfACollection(t *testing.T) {
 func TestRestoredLargeValuesOverlapNoPack(t *testing.T) {
 	const players = 200
 	r, want := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "s"), saves{}
-	r.commitRecords(&BeginRestore{Backup: "b", Version: 50})
+	r.commitRecords(&record.BeginRestore{Backup: "b", Version: 50})
 	var all []byte
 	for n := range players {
-		record := Row{KeyRow, []byte("p"), []byte(saveKey(n)), wire.Value{Kind: wire.Bytes, Version: wire.Version(1 + n*7%50), Bytes: saveOf(n)}}
-		want[saveKey(n)], all = saveOf(n), record.Append(all)
-		r.commitRecords(&LoadRows{Backup: "b", After: uint64(n), Rows: record.Append(nil)})
+		rec := record.Row{Kind: record.KeyRow, Partition: []byte("p"), Name: []byte(saveKey(n)), Value: wire.Value{Kind: wire.Bytes, Version: wire.Version(1 + n*7%50), Bytes: saveOf(n)}}
+		want[saveKey(n)], all = saveOf(n), rec.Append(all)
+		r.commitRecords(&record.LoadRows{Backup: "b", After: uint64(n), Rows: rec.Append(nil)})
 		switch n % 60 {
 		case 19, 39:
 			r.flush()
@@ -192,7 +194,7 @@ func TestRestoredLargeValuesOverlapNoPack(t *testing.T) {
 			r.chill()
 		}
 	}
-	r.commitRecords(&FinishRestore{Backup: "b"})
+	r.commitRecords(&record.FinishRestore{Backup: "b"})
 	if sizes := r.packSizes(); total(sizes) != want.size() {
 		t.Errorf("the packs have %v bytes", sizes)
 	}
@@ -216,11 +218,11 @@ func TestACaptureKeepsValuesThatAreCollected(t *testing.T) {
 	if sizes := r.packSizes(); len(sizes) > 0 {
 		t.Fatalf("the packs have %v bytes", sizes)
 	}
-	keep := func(record *Row, _ Cursor) error {
-		got[string(record.Name)] = bytes.Clone(record.Value.Bytes)
+	keep := func(rec *record.Row, _ engine.Cursor) error {
+		got[string(rec.Name)] = bytes.Clone(rec.Value.Bytes)
 		return nil
 	}
-	check(t, capture.Scan(Selection{KeysOnly: true}, Cursor{}, Visitor{Record: keep, Interrupt: func() {}}))
+	check(t, capture.Scan(engine.Selection{KeysOnly: true}, engine.Cursor{}, engine.Visitor{Record: keep, Interrupt: func() {}}))
 	check(t, capture.Discard())
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("the capture has %v", slices.Sorted(maps.Keys(got)))
@@ -231,19 +233,19 @@ func TestACollectedValueIsToldFromALostOne(t *testing.T) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "s")
 	saves{}.put(r, 0, 0)
 	r.flush()
-	db, key := r.database().disk, rows.AppendStored(nil, rows.Data, []byte("p"), []byte(saveKey(0)))
+	db, key := r.Database().Disk, rows.AppendStored(nil, rows.Data, []byte("p"), []byte(saveKey(0)))
 	var stored []byte
 	check(t, db.Read(func(reader *disk.Reader) error { stored = bytes.Clone(must(reader.Get(key))); return nil }))
 	saves{}.put(r, 0, 1)
 	r.packSizes()
 	collected := false
-	check(t, readRow(db, key, stored, true, func(v wire.Value, partial bool) { collected = partial && v.Version == 1 }))
+	check(t, engine.ReadRow(db, key, stored, true, func(v wire.Value, partial bool) { collected = partial && v.Version == 1 }))
 	if !collected {
 		t.Error("the old value does not come as a partial one")
 	}
 
 	r.chill()
-	check(t, r.database().disk.Replace(t.Context(), []byte{packs.Space}, []byte{0xff}, r.env.classes.checksums, func(*disk.Batch) error { return nil }))
+	check(t, r.Database().Disk.Replace(t.Context(), []byte{packs.Space}, []byte{0xff}, r.env.Classes.Checksums, func(*disk.Batch) error { return nil }))
 	if o := r.outcome(readOf(wire.Op{Code: wire.OpGet, Key: []byte(saveKey(0))})); o.Status != wire.Retryable || !r.Damaged() {
 		t.Errorf("got %+v, and damaged is %v", o, r.Damaged())
 	}
@@ -254,11 +256,11 @@ func TestUnreadLargeValuesLeaveMemoryAtTheirFlush(t *testing.T) {
 	for n := range 500 {
 		saves{}.put(r, n%50, n)
 	}
-	if used := r.env.pool.Used(); used > 60*saveSize {
+	if used := r.env.Pool.Used(); used > 60*saveSize {
 		t.Errorf("50 saves take %d bytes", used)
 	}
 	r.flush()
-	if used := r.env.pool.Used(); used > 10*saveSize {
+	if used := r.env.Pool.Used(); used > 10*saveSize {
 		t.Errorf("the flushed saves take %d bytes", used)
 	}
 	if applied, flushed := r.env.LargeValues(); applied != 500 || flushed != 50 {

@@ -128,11 +128,11 @@ func (s *Shard) endLatch(l *longCall) {
 	}
 	if h.draining && h.deferred == 0 {
 		h.draining = false
-		s.wake()
+		s.Wake()
 	}
 	if h.heldUp && h.deferred == 0 {
 		h.heldUp, h.restEnds = false, time.Now().Add(restAfterHoldUp)
-		time.AfterFunc(restAfterHoldUp, s.wake)
+		time.AfterFunc(restAfterHoldUp, s.Wake)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/rows"
 )
@@ -77,13 +78,13 @@ func TestLargeValuesOfFormatOneMoveToPacksThroughAnyCrash(t *testing.T) {
 // Writes go on during an upgrade of several steps, and a snapshot carries it over unfinished.
 func TestAnUpgradeUndoesNoWrite(t *testing.T) {
 	t.Parallel()
-	const players = 3 * upgradeStep / saveSize
+	const players = 3 * engine.UpgradeStep / saveSize
 	fs := vfs.NewMem()
 	replicas := openReplicas(t, newEnv(t, fs, 64<<20), "s", "copy")
 	r, copied, want := replicas[0], replicas[1], saves{}
 	r.write(add("gold", 1))
 	r.flush()
-	check(t, r.database().disk.Write(func(b *disk.Batch) error {
+	check(t, r.Database().Disk.Write(func(b *disk.Batch) error {
 		for n := range players {
 			want[saveKey(n)] = saveOf(n)
 			v := wire.Value{Kind: wire.Bytes, Version: 1, Bytes: saveOf(n)}
@@ -91,7 +92,7 @@ func TestAnUpgradeUndoesNoWrite(t *testing.T) {
 		}
 		return nil
 	}))
-	check(t, fs.Rename("s/db-1/"+taggedFormatFile, "s/db-1/"+firstFormatFile))
+	check(t, fs.Rename("s/db-1/"+engine.TaggedFormatFile, "s/db-1/"+engine.FirstFormatFile))
 	r.reopen()
 	copied.install(bytes.NewReader(r.snapshot()))
 	for n := range 40 {
@@ -109,8 +110,8 @@ func TestAnUpgradeUndoesNoWrite(t *testing.T) {
 
 func (r *replica) awaitUpgrade() {
 	for unfinished, start := true, time.Now(); unfinished; time.Sleep(time.Millisecond) {
-		check(r.t, r.database().disk.Read(func(reader *disk.Reader) error {
-			from, err := reader.Get(upgradeKey)
+		check(r.t, r.Database().Disk.Read(func(reader *disk.Reader) error {
+			from, err := reader.Get(engine.UpgradeKey)
 			unfinished = from != nil
 			return err
 		}))
@@ -122,7 +123,7 @@ func (r *replica) awaitUpgrade() {
 
 func (r *replica) countPointers() (count int) {
 	r.flush()
-	check(r.t, r.database().disk.Read(func(reader *disk.Reader) error {
+	check(r.t, r.Database().Disk.Read(func(reader *disk.Reader) error {
 		return reader.Scan([]byte{byte(rows.Data)}, []byte{byte(rows.Data) + 1}, func(_, stored []byte) (bool, error) {
 			if packs.IsPointer(stored) {
 				count++

@@ -15,6 +15,8 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // oldLog returns the payloads that a head below release.Lowest made, from startClock on.
@@ -46,7 +48,7 @@ func TestALogOfLevel0GivesWhatItGave(t *testing.T) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "s")
 	var sums []string
 	for _, payload := range oldLog("level0-every-kind") {
-		if r.commitPayload(payload); untaggedKind(payload[flagsAt]) == untaggedChecksum {
+		if r.commitPayload(payload); record.UntaggedKind(payload[record.FlagsAt]) == record.UntaggedChecksum {
 			sums = append(sums, fmt.Sprintf("%x", r.awaitChecksum(r.Applied())))
 		}
 	}
@@ -64,7 +66,7 @@ func TestADatabaseKeepsItsFormatUntilItHasATaggedEntry(t *testing.T) {
 		copied.install(bytes.NewReader(head.snapshot()))
 		for _, r := range replicas {
 			r.chill()
-			formats := slices.DeleteFunc(must(fs.List(r.database().dir)), func(name string) bool { return !strings.HasPrefix(name, formatPrefix) })
+			formats := slices.DeleteFunc(must(fs.List(r.Database().Dir)), func(name string) bool { return !strings.HasPrefix(name, engine.FormatPrefix) })
 			if !slices.Equal(formats, []string{want}) || r.get("gold").Counter != int64(i+1) {
 				t.Errorf("after %d commits, %s has %v and %+v", i+1, r.dir, formats, r.get("gold"))
 			}
@@ -74,19 +76,19 @@ func TestADatabaseKeepsItsFormatUntilItHasATaggedEntry(t *testing.T) {
 }
 
 func TestALockOfLevel1CanBeEnded(t *testing.T) {
-	const ticket = firstLockTicket + 77
+	const ticket = record.FirstLockTicket + 77
 	locked := func() *replica {
 		r := expiringReplica(t).raiseFrom("level1-lock")
 		r.chill()
 		r.wantGold(closed)
 		return r
 	}
-	r, p := locked(), Effects{Partition: []byte("p")}
-	r.answers(ErrOldRestore, &Rewrite{Ticket: ticket, Effects: p}, &Rewrite{After: ticket, Effects: p})
-	r.answers(nil, (&locker{r, r.Locks().Closed[0].Lock}).step(GiveUpLock))
+	r, p := locked(), record.Effects{Partition: []byte("p")}
+	r.answers(ErrOldRestore, &record.Rewrite{Ticket: ticket, Effects: p}, &record.Rewrite{After: ticket, Effects: p})
+	r.answers(nil, (&locker{r, r.Locks().Closed[0].Lock}).step(record.GiveUpLock))
 	r.wantGold(0)
 
-	a := &locker{locked(), Lock{Owner: 1}}
+	a := &locker{locked(), record.Lock{Owner: 1}}
 	a.r.answers(nil, a.take(), a.write(1), a.open())
 	a.r.wantGold(1)
 }
@@ -127,11 +129,11 @@ func TestAMarkOfLevel1StillHolds(t *testing.T) {
 func TestTheMarksInAnExportOfLevel1AreAdopted(t *testing.T) {
 	from := expiringReplica(t).raiseFrom("level1-forgotten")
 	late := namedAt(from, 0)
-	export := EarliestCallRow(late.Partition, from.applied.earliest).Append(encodeCapture(t, from.Capture()))
+	export := record.EarliestCallRow(late.Partition, from.applied.Earliest).Append(encodeCapture(t, from.Capture()))
 	for _, late.Partition = range [][]byte{late.Partition, []byte("renamed")} {
 		r := expiringReplica(t)
-		check(t, eachRow(export, func(row *Row) {
-			if row.isMark() {
+		check(t, record.EachRow(export, func(row *record.Row) {
+			if row.IsMark() {
 				r.answersWith(wire.Applied, "a mark", &wire.Request{Kind: wire.KindAdoptID, Partition: late.Partition, Name: row.Name, Verdict: &row.Value})
 			}
 		}))

@@ -11,6 +11,8 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // scanAll pages through the partition, revalidating each page with the next read.
@@ -53,7 +55,7 @@ func wantInvalid(t *testing.T, o wire.Outcome, message string) {
 
 func TestLargestValuesInLeastMemory(t *testing.T) {
 	t.Parallel()
-	r := openReplica(t, newEnv(t, vfs.NewMem(), MinMemory), "s")
+	r := openReplica(t, newEnv(t, vfs.NewMem(), engine.MinMemory), "s")
 	value := bytes.Repeat([]byte("0123456"), wire.MaxValue/7+1)[:wire.MaxValue]
 	var gets, moves, checks []wire.Op
 	for i := range 15 {
@@ -127,7 +129,7 @@ func TestLargeBatchIsSplit(t *testing.T) {
 	for i := range 10 {
 		calls = append(calls, callOf(commitAt(r.clock.Wall, 100+uint64(i), put("a", make([]byte, 400<<10)))))
 	}
-	if payload, used := r.execute(calls, func(*Call, []byte) {}); used != 3 || len(payload) < fullEntry {
+	if payload, used := r.execute(calls, func(*Call, []byte) {}); used != 3 || len(payload) < record.FullEntry {
 		t.Fatalf("%d calls made %d bytes", used, len(payload))
 	}
 }
@@ -160,9 +162,9 @@ func TestIDsExpireAndLeaveTheDisk(t *testing.T) {
 	if o := r.outcome(named); !o.Replay || r.get("n").Counter != 2 {
 		t.Fatalf("%+v", o)
 	}
-	f := &fetch{partition: first.Partition, expiring: &expiringID{id: first.Expiring}}
-	check(t, fetchAll(r.database(), []Call{{fetch: f}}))
-	if f.expiring.verdict != nil {
+	f := &fetch{partition: first.Partition, expiring: &engine.ExpiringID{ID: first.Expiring}}
+	check(t, fetchAll(r.Database(), []Call{{fetch: f}}))
+	if f.expiring.Verdict != nil {
 		t.Fatal("the expired ID is still on disk")
 	}
 }

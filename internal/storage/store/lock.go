@@ -2,140 +2,26 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
+	"encoding/json"
 	"slices"
-	"time"
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
-	"example.com/catena/internal/storage/store/rows"
+	"example.com/catena/internal/storage/store/record"
 )
-
-// A lock closes a partition while a restore replaces it. It is stored as a hold, so it goes wherever the partition goes.
-// Only a LockStep changes it.
-
-// Content says what a locked partition holds. It only rises, also when the lock changes hands. The numbers are stored.
-type Content byte
-
-// The contents.
-const (
-	// Intact is all that the partition had when it was closed.
-	Intact Content = iota
-	// PartOfCopy is some of a copy, in a partition that had no keys when it was closed.
-	PartOfCopy
-	// Torn is anything: keys that clients have written may be gone.
-	Torn
-)
-
-// Lock is the state of a partition's lock.
-type Lock struct {
-	// Owner is a random number of the command that has taken it.
-	Owner uint64 `json:"owner"`
-	// Steps counts those that the owner has made since.
-	Steps   uint64  `json:"steps"`
-	Content Content `json:"content"`
-	Spell
-}
-
-// Spell names the locks that follow each other with no break, for restores to one time. Their commands pass it on. A copy has none.
-type Spell struct {
-	// Since is the Seen of the first, and Before the bound of the time.
-	Since  wire.Version `json:"since,omitzero"`
-	Before int64        `json:"before_ms,omitzero"`
-}
-
-// firstLockTicket is above every version, so no call's hold waits for its turn behind a lock.
-const firstLockTicket wire.Version = 1 << 63
 
 // lockedOut is the restriction of a partition that has a lock.
 const lockedOut restriction = "partition"
 
-func (l Lock) append(b []byte) []byte {
-	return appendUvarints(binary.LittleEndian.AppendUint64(append(b, byte(l.Content)), l.Owner), l.Steps, uint64(l.Since), uint64(l.Before))
-}
-
-func decodeLock(d *wire.Decoder) (l Lock) {
-	var owner [8]byte
-	l.Content = Content(d.Byte())
-	copy(owner[:], d.Fixed(uint64(len(owner))))
-	if l.Owner, l.Steps = binary.LittleEndian.Uint64(owner[:]), d.Uvarint(); l.Content > Torn {
-		d.Fail()
-	}
-	l.Spell = Spell{wire.Version(d.Uvarint()), int64(decodeMillis(d))}
-	return l
-}
-
-// lockOf reads a hold that is a lock. One of level 1 has only a random ticket, and does not say what was done under it.
-func lockOf(h *cross.Hold) Lock {
-	d := wire.NewDecoder(h.Notes)
-	if l := decodeLock(&d); d.Err() == nil {
-		return l
-	}
-	return Lock{Owner: uint64(h.Ticket), Content: Torn}
-}
-
-// lockHistory is what a shard remembers of locks, so that it can judge the steps that come late. Such a step names the
-// shard that it is for, so no move and no backup carries this. Its list is never changed.
-type lockHistory struct {
-	// changed is the version of the last step that has taken or ended a lock, or has called a taking off.
-	changed wire.Version
-	// opened has the owners of the last locks that ended with their restores done, oldest first.
-	opened []uint64
-}
-
-// mostOpened is how many restores can end on a shard before the first can no longer learn that it did.
-const mostOpened = 32
-
-func (h *lockHistory) append(b []byte) []byte {
-	return appendUvarints(appendUnlessZero(b, uint64(h.changed)), h.opened...)
-}
-
-func (h *lockHistory) decode(d *wire.Decoder) {
-	for h.changed = wire.Version(d.Uvarint()); d.More(); {
-		h.opened = append(h.opened, d.Uvarint())
-	}
-}
-
-// Locks lists a shard's closed partitions as of one of its versions.
-type Locks struct {
-	Version wire.Version `json:"version"`
-	Closed  []Closed     `json:"closed,omitempty"`
-	// Ranges says which partitions the list speaks for.
-	Ranges cluster.RangeTable `json:"ranges,omitempty"`
-}
-
-// Closed is a partition with its lock.
-type Closed struct {
-	Partition []byte `json:"partition"`
-	Lock
-}
-
-// Of returns a partition's lock.
-func (l *Locks) Of(partition []byte) (_ Lock, has bool) {
-	if i := slices.IndexFunc(l.Closed, func(c Closed) bool { return bytes.Equal(c.Partition, partition) }); i >= 0 {
-		return l.Closed[i].Lock, true
-	}
-	return Lock{}, false
-}
-
 // Locks is as of the last entry applied.
-func (s *Shard) Locks() Locks {
-	locks := Locks{Version: s.applied.version, Ranges: s.applied.ranges}
+func (s *Shard) Locks() record.Locks {
+	locks := record.Locks{Version: s.applied.Version, Ranges: s.applied.Ranges}
 	for held := range s.pending.Locks {
-		locks.Closed = append(locks.Closed, Closed{bytes.Clone(held.Partition), lockOf(held)})
+		locks.Closed = append(locks.Closed, record.Closed{Partition: bytes.Clone(held.Partition), Lock: record.LockOf(held)})
 	}
 	return locks
-}
-
-// setLock adds the change of a partition's lock, which ends if the ticket is zero.
-func (r *entryReader) setLock(partition []byte, ticket wire.Version, state []byte) {
-	lock := pendingRow{space: spaceHolds, partition: partition, name: new(cross.LockName(partition))[:]}
-	if ticket != 0 {
-		lock.content = cross.EncodeLock(partition, ticket, cross.Age(int64(r.time)*int64(time.Millisecond)), state)
-	}
-	lock.apply(r)
 }
 
 // checkLock lets only the Commits through that end a partition's older holds. An expiry finds each key held.
@@ -152,26 +38,91 @@ func (s *Shard) checkLock(r *request, call *Call, read bool) error {
 	return lockedOut
 }
 
-// LockIn reports whether a raw change is of its partition's lock, and what it leaves of that.
-func LockIn(partition []byte, c *changes.Change) (left *Lock, is bool) {
-	if rows.Space(c.Space) != spaceHolds || len(c.Key) != len(cross.Name{}) || cross.LockName(partition) != cross.Name(c.Key) {
-		return nil, false
-	} else if c.Value.Kind == wire.Missing {
-		return nil, true
+func (x *execution) admitLockStep(s *record.LockStep) (done bool, _ error) {
+	state, pending := &x.overlay.Meta, x.newestPending()
+	if s.Act == record.OpenRestored && slices.Contains(state.Locks.Opened, s.Owner) {
+		return true, nil
+	} else if err := x.checkOwner(state, s.Partition); err != nil {
+		return false, err
+	} else if !x.MayExecute() {
+		return false, errBusy
 	}
-	var h cross.Hold
-	h.Decode(new(wire.NewDecoder(c.Value.Bytes)))
-	return new(lockOf(&h)), true
+	var lock record.Lock
+	held := pending.Lock(s.Partition)
+	if held != nil {
+		lock = record.LockOf(held)
+	}
+	own := held != nil && lock.Owner == s.Owner
+	// Locks may have come and gone while the partition was on another shard.
+	since := wire.Version(x.ownersIn(state).At(cluster.HashOfBytes(s.Partition)).Since)
+	late := s.Seen < max(state.Locks.Changed, since)
+	switch {
+	case s.Act == record.CallOff:
+		return late, nil
+	case s.Act == record.TakeLock && own:
+		return true, nil
+	case s.Act == record.TakeLock && (late || s.Content != lock.Content):
+		return false, record.ErrLocksChanged
+	case s.Act == record.TakeLock:
+		return false, x.checkStepWritable(s, lock)
+	case !own:
+		return false, record.ErrOvertaken
+	case s.Act == record.GiveUpLock && s.Content != lock.Content:
+		return false, record.ErrLocksChanged
+	case s.Act == record.GiveUpLock && s.Content == record.Intact:
+		// It changes no key, so nothing need stop it.
+		return false, nil
+	case s.Act == record.WriteLocked && s.Steps <= lock.Steps:
+		return true, nil
+	case s.Act != record.GiveUpLock && (s.Steps != lock.Steps+1 || s.Content < lock.Content):
+		return false, record.ErrOvertaken
+	case pending.HeldByCalls(s.Partition):
+		return false, errHeld
+	}
+	return false, x.checkStepWritable(s, lock)
 }
 
-// IsLock reports whether the row is its partition's lock.
-func (r *Row) IsLock() bool {
-	return r.Kind == HoldRow && len(r.Name) == len(cross.Name{}) && cross.LockName(r.Partition) == cross.Name(r.Name)
+// checkStepWritable lets a full disk stop a restore from beginning and from growing, but not from ending or freeing space.
+func (x *execution) checkStepWritable(s *record.LockStep, before record.Lock) error {
+	switch {
+	case x.overlay.Meta.Origin.Frozen:
+		return restriction(cluster.Frozen)
+	case x.now.Shortage.State >= cluster.DiskFull && (s.Grows() || before.Content == record.Intact):
+		return x.shortage()
+	}
+	return nil
 }
 
-// The Spaces of raw changes of named IDs, holds and decisions. One of the last two is always the first of its record.
-const (
-	NamedIDSpace  = byte(spaceNamed)
-	HoldSpace     = byte(spaceHolds)
-	DecisionSpace = byte(spaceDecisions)
-)
+// logPrelude logs what goes with the step, before it in the same entry. It returns what is left of the step.
+func (x *execution) logPrelude(s *record.LockStep) *record.LockStep {
+	if s.Foreign > 0 && uint64(x.nextVersion()) < cluster.LeastHop(uint64(s.Foreign)) {
+		x.raiseVersions(cluster.Hop(uint64(s.Foreign), x.random()))
+	}
+	for i, id := range s.IDs {
+		// One fence is enough to have the shard look for tombstones: see mayBeUndone.
+		if i == 0 || !record.IsTombstone(&id.Value) {
+			x.fenceID(s.Partition, id.Key, 0, true)
+		}
+	}
+	switch {
+	case s.Act == record.OpenRestored && len(s.Receipt) > 0:
+		x.logReceipt(s, s.Receipt)
+		return &record.LockStep{Act: s.Act, Lock: s.Lock, Effects: s.Effects}
+	case s.Act == record.GiveUpLock && s.Content != record.Intact:
+		x.log(&record.LockStep{Act: record.WriteLocked, Lock: s.Lock, Effects: record.DeleteAll(s.Partition)})
+		if s.Content == record.Torn {
+			x.logReceipt(s, changes.Receipt{Unlisted: true}.Encode())
+		}
+	}
+	return s
+}
+
+// logReceipt dates one that has no version. Only a command that reads its own steps in the archive knows theirs.
+func (x *execution) logReceipt(s *record.LockStep, encoded []byte) {
+	var r changes.Receipt
+	if json.Unmarshal(encoded, &r) == nil && r.Version == 0 {
+		r.Time, r.Version = int64(x.shardTime()), x.overlay.Meta.Version
+		encoded = r.Encode()
+	}
+	x.log(&record.Rewrite{Receipt: encoded, Effects: s.Effects})
+}

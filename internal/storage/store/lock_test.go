@@ -9,55 +9,56 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // locker makes one command's steps for the partition "p".
 type locker struct {
 	r    *replica
-	lock Lock
+	lock record.Lock
 }
 
-func (l *locker) step(act LockAct) *LockStep {
-	return &LockStep{Act: act, Lock: l.lock, Effects: Effects{Partition: []byte("p")}}
+func (l *locker) step(act record.LockAct) *record.LockStep {
+	return &record.LockStep{Act: act, Lock: l.lock, Effects: record.Effects{Partition: []byte("p")}}
 }
 
-func (l *locker) take() *LockStep {
+func (l *locker) take() *record.LockStep {
 	locks := l.r.Locks()
 	found, _ := locks.Of([]byte("p"))
 	l.lock.Content = found.Content
-	step := l.step(TakeLock)
+	step := l.step(record.TakeLock)
 	step.Seen = locks.Version
 	return step
 }
 
-func (l *locker) write(gold int64) *LockStep {
-	l.lock.Steps, l.lock.Content = l.lock.Steps+1, Torn
-	step := l.step(WriteLocked)
+func (l *locker) write(gold int64) *record.LockStep {
+	l.lock.Steps, l.lock.Content = l.lock.Steps+1, record.Torn
+	step := l.step(record.WriteLocked)
 	step.Writes = setGold(gold).Writes
 	return step
 }
 
-func (l *locker) open() *LockStep {
+func (l *locker) open() *record.LockStep {
 	l.lock.Steps++
-	return l.step(OpenRestored)
+	return l.step(record.OpenRestored)
 }
 
 func withFiveGold(t *testing.T) (r *replica, a, b *locker) {
 	r = openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "s")
 	r.write(add("gold", 5))
-	return r, &locker{r, Lock{Owner: 1}}, &locker{r, Lock{Owner: 2}}
+	return r, &locker{r, record.Lock{Owner: 1}}, &locker{r, record.Lock{Owner: 2}}
 }
 
 // deliver takes a step as it comes from a command.
-func (r *replica) deliver(step Record) error {
-	entry, err := r.ExecuteRecord(must(DecodeStep(EncodeStep(step, r.clock.Wall))), r.now())
+func (r *replica) deliver(step record.Record) error {
+	entry, err := r.ExecuteRecord(must(record.DecodeStep(record.EncodeStep(step, r.clock.Wall))), r.now())
 	if err == nil {
 		r.commitPayload(entry.Payload)
 	}
 	return err
 }
 
-func (r *replica) answers(want error, steps ...Record) {
+func (r *replica) answers(want error, steps ...record.Record) {
 	r.t.Helper()
 	for i, step := range steps {
 		if err := r.deliver(step); !errors.Is(err, want) {
@@ -82,9 +83,9 @@ func (r *replica) wantGold(want int64) {
 func TestALockTakesEachStepOnceAndOnlyFromItsOwner(t *testing.T) {
 	r, a, b := withFiveGold(t)
 	take, first, second, end := a.take(), a.write(1), a.write(2), a.open()
-	r.answers(ErrOvertaken, first, end)
+	r.answers(record.ErrOvertaken, first, end)
 	r.answers(nil, take)
-	r.answers(ErrOvertaken, second, end)
+	r.answers(record.ErrOvertaken, second, end)
 	r.answers(nil, first, take, second, first)
 	r.chill()
 	if r.wantGold(closed); r.write(add("gold", 1)).Reason != wire.ReasonNotRestored {
@@ -93,41 +94,41 @@ func TestALockTakesEachStepOnceAndOnlyFromItsOwner(t *testing.T) {
 	r.answers(nil, end, end)
 	r.wantGold(2)
 	r.chill()
-	r.answers(ErrLocksChanged, take)
+	r.answers(record.ErrLocksChanged, take)
 	r.wantGold(2)
 
 	// A lock that was taken over has not ended, and one that has ended still has.
-	overtaken := &locker{r, Lock{Owner: 3}}
+	overtaken := &locker{r, record.Lock{Owner: 3}}
 	r.answers(nil, overtaken.take(), overtaken.write(3))
 	r.answers(nil, b.take(), end)
-	r.answers(ErrOvertaken, overtaken.step(GiveUpLock))
+	r.answers(record.ErrOvertaken, overtaken.step(record.GiveUpLock))
 	r.wantGold(closed)
 	r.answers(nil, b.write(4), b.open())
-	r.answers(ErrOvertaken, overtaken.open())
+	r.answers(record.ErrOvertaken, overtaken.open())
 	r.wantGold(4)
 }
 
 func TestALockKnowsWhetherItsPartitionHasChanged(t *testing.T) {
 	r, a, b := withFiveGold(t)
 	r.answers(nil, a.take())
-	asItWas, unaware := a.step(GiveUpLock), b.take()
+	asItWas, unaware := a.step(record.GiveUpLock), b.take()
 	r.answers(nil, a.write(1))
-	r.answers(ErrLocksChanged, asItWas, unaware)
+	r.answers(record.ErrLocksChanged, asItWas, unaware)
 	r.answers(nil, b.take())
 	r.wantGold(closed)
-	r.answers(nil, b.step(GiveUpLock))
+	r.answers(nil, b.step(record.GiveUpLock))
 	r.wantGold(0)
 }
 
 func TestALockIsNotTakenOnceThatIsCalledOffOrItsRangeWasAway(t *testing.T) {
 	r, a, _ := withFiveGold(t)
 	take, off := a.take(), a.take()
-	off.Act = CallOff
+	off.Act = record.CallOff
 	r.answers(nil, off)
-	r.answers(ErrLocksChanged, take)
+	r.answers(record.ErrLocksChanged, take)
 	take = a.take()
-	r.commitRecords(&Assign{HashRange: cluster.AllHashes, Shard: 1}, &Assign{HashRange: cluster.AllHashes})
-	r.answers(ErrLocksChanged, take)
+	r.commitRecords(&record.Assign{HashRange: cluster.AllHashes, Shard: 1}, &record.Assign{HashRange: cluster.AllHashes})
+	r.answers(record.ErrLocksChanged, take)
 	r.wantGold(5)
 }
 
@@ -136,7 +137,7 @@ func TestALockEndsOnAFullDisk(t *testing.T) {
 	full := Shortage{State: cluster.DiskExhausted}
 	r.answers(nil, a.take())
 	r.clock.Shortage = full
-	r.answers(nil, a.step(GiveUpLock))
+	r.answers(nil, a.step(record.GiveUpLock))
 	r.answers(full, b.take())
 	r.wantGold(5)
 
@@ -144,7 +145,7 @@ func TestALockEndsOnAFullDisk(t *testing.T) {
 	r.answers(nil, b.take(), b.write(1))
 	r.clock.Shortage = full
 	r.answers(full, b.write(2))
-	r.answers(nil, a.take(), a.step(GiveUpLock))
+	r.answers(nil, a.take(), a.step(record.GiveUpLock))
 	r.wantGold(0)
 }
 
@@ -152,27 +153,27 @@ func TestALockEndsOnAFullDisk(t *testing.T) {
 func TestLateAndRepeatedStepsOfRestoresChangeNothing(t *testing.T) {
 	type command struct {
 		locker
-		last *LockStep
+		last *record.LockStep
 	}
 	for seed := range uint64(5) {
 		r, _, _ := withFiveGold(t)
 		random, running, owners := rand.New(rand.NewPCG(seed, 0)), [3]*command{}, uint64(10)
-		var sent []*LockStep
+		var sent []*record.LockStep
 		// logged has the steps that took effect, and holder the owner whose lock must stand.
-		logged, holder, gold, torn := map[*LockStep]bool{}, uint64(0), int64(5), false
-		deliver := func(step *LockStep) error {
+		logged, holder, gold, torn := map[*record.LockStep]bool{}, uint64(0), int64(5), false
+		deliver := func(step *record.LockStep) error {
 			before := r.Locks().Version
 			err := r.deliver(step)
 			if r.Locks().Version != before {
-				if logged[step] || step.Act != TakeLock && step.Owner != holder {
+				if logged[step] || step.Act != record.TakeLock && step.Owner != holder {
 					t.Fatalf("seed %d: %+v took effect twice, or under the lock of %d", seed, step, holder)
 				}
 				switch logged[step] = true; {
-				case step.Act == TakeLock:
+				case step.Act == record.TakeLock:
 					holder = step.Owner
-				case step.Act == WriteLocked:
+				case step.Act == record.WriteLocked:
 					torn = true
-				case step.Act == OpenRestored:
+				case step.Act == record.OpenRestored:
 					holder, gold, torn = 0, int64(step.Owner), false
 				case torn:
 					holder, gold, torn = 0, 0, false
@@ -201,13 +202,13 @@ func TestLateAndRepeatedStepsOfRestoresChangeNothing(t *testing.T) {
 			switch {
 			case c == nil:
 				owners++
-				c = &command{locker: locker{r, Lock{Owner: owners}}}
+				c = &command{locker: locker{r, record.Lock{Owner: owners}}}
 				c.last, running[i] = c.take(), c
-			case deliver(c.last) != nil || c.last.Act >= OpenRestored:
+			case deliver(c.last) != nil || c.last.Act >= record.OpenRestored:
 				running[i] = nil
 				continue
 			case random.IntN(8) == 0:
-				c.last = c.step(GiveUpLock)
+				c.last = c.step(record.GiveUpLock)
 			case c.lock.Steps < 2:
 				c.last = c.write([]int64{-2, int64(c.lock.Owner)}[c.lock.Steps])
 			default:
@@ -215,7 +216,7 @@ func TestLateAndRepeatedStepsOfRestoresChangeNothing(t *testing.T) {
 			}
 			sent = append(sent, c.last)
 		}
-		if len(r.applied.locks.opened) == 0 {
+		if len(r.applied.Locks.Opened) == 0 {
 			t.Errorf("seed %d: no restore has ended", seed)
 		}
 	}

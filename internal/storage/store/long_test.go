@@ -309,7 +309,7 @@ func TestALongCallKeepsNoFlushedChangesInMemory(t *testing.T) {
 func TestARangeWithACommitsOwnWriteIsJudgedByItsFinalVersion(t *testing.T) {
 	s := newSlowly(t)
 	var guess txn.Sum
-	guess.AddKey([]byte("own"), s.applied.version+1)
+	guess.AddKey([]byte("own"), s.applied.Version+1)
 	own := wire.Op{Code: wire.OpRangeIs, Key: []byte("own"), Value: []byte("owo"), Digest: guess.Digest()}
 	long := s.commit(put("own", nil), own, s.guardOf(nil, keyNumber(longKeys)))
 	s.start(long)

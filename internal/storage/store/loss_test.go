@@ -10,6 +10,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/feed"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // recoverHome is loseHome on an operator's word, with the check that follows.
@@ -41,7 +42,7 @@ func (b *branches) check() (adopted int) {
 			if part.Named {
 				answer = b.guest.outcome(part.Question())
 			}
-			if adoption := part.Adoption(&answer, clockAt(b.home.clock.Wall), b.home.clock.Window); adoption != nil {
+			if adoption := part.Adoption(&answer, record.ClockAt(b.home.clock.Wall), b.home.clock.Window); adoption != nil {
 				b.home.answersWith(wire.Applied, "an adoption", adoption)
 				adopted++
 			}
@@ -95,7 +96,7 @@ func TestAnUncheckedShardGivesNoCutAndAFreezeDoesNotStopItsCheck(t *testing.T) {
 	b.pays(wire.Applied, "the call", 0)
 	b.loseHome(t)
 	b.tellOfLoss()
-	b.home.commitRecords(&Switch{Kind: Freeze})
+	b.home.commitRecords(&record.Switch{Kind: record.Freeze})
 	b.home.flush()
 	b.home.reopen()
 	if b.home.RequireChecked() == nil {
@@ -122,7 +123,7 @@ func TestACheckReadsOnlyThePartsSinceTheLastSurvivingTime(t *testing.T) {
 	}
 	// An operator's record may be the first that the new head logs.
 	b.home.clock.LostIn = 1
-	b.home.commitRecords(&Switch{Kind: Thaw})
+	b.home.commitRecords(&record.Switch{Kind: record.Thaw})
 	if adopted := b.check(); adopted != 1 {
 		t.Errorf("the check has brought %d traces", adopted)
 	}
@@ -133,20 +134,20 @@ func TestARefillAfterTheCheckNeedsAnother(t *testing.T) {
 	b := newBranches(t)
 	o := b.home
 	o.clock.LostIn = 1
-	o.commitRecords(&Switch{Kind: Freeze})
+	o.commitRecords(&record.Switch{Kind: record.Freeze})
 	early := o.Check()
 	if o.RequireChecked() == nil || !early.Due || !o.Check().Refillable {
 		t.Fatalf("an empty, frozen shard has the check %+v", o.Check())
 	}
 	b.check()
 	b.wait(time.Second)
-	o.commitRecords(&BeginRestore{Backup: "b", Version: 1 << 50})
+	o.commitRecords(&record.BeginRestore{Backup: "b", Version: 1 << 50})
 	during := o.Check()
 	if _, err := o.ExecuteRecord(during.End(), o.now()); err == nil || during.Open {
 		t.Error("a check runs amid the refill")
 	}
-	o.commitRecords(&FinishRestore{Backup: "b"})
-	if _, err := o.ExecuteRecord(early.End(), o.now()); err == nil || !o.Check().Due || o.Origin().Stage != Restored {
+	o.commitRecords(&record.FinishRestore{Backup: "b"})
+	if _, err := o.ExecuteRecord(early.End(), o.now()); err == nil || !o.Check().Due || o.Origin().Stage != record.Restored {
 		t.Errorf("the refilled shard has the check %+v, and an earlier one ends with %v", o.Check(), err)
 	}
 }
@@ -157,8 +158,8 @@ func TestAtLevel2EachHeadChecksUntilLevel3RecordsIt(t *testing.T) {
 	b.update("winner")
 	b.recoverHome(t)
 	for _, level := range []release.Level{release.Level2, release.Level3} {
-		if status := b.update("runner-up"); status != wire.TooOld || b.home.applied.level != release.Level2 {
-			t.Fatalf("after the check the update gets the status %d, at level %d", status, b.home.applied.level)
+		if status := b.update("runner-up"); status != wire.TooOld || b.home.applied.Level != release.Level2 {
+			t.Fatalf("after the check the update gets the status %d, at level %d", status, b.home.applied.Level)
 		}
 		b.home.DropUncommitted()
 		b.resolves(wire.Retryable, 0, 0)
@@ -171,9 +172,9 @@ func TestAtLevel2EachHeadChecksUntilLevel3RecordsIt(t *testing.T) {
 
 func TestAReplayTakesTheTracesOfACheck(t *testing.T) {
 	b, older, standby := newBranches(t), newOffice(t), newOffice(t)
-	older.commitRecords(&SetFeed{hourOfFeed})
-	place := changes.Place{HashRange: cluster.AllHashes, Version: older.applied.version}
-	standby.commitRecords(&BeginRestore{Backup: "b", Version: 1 << 50})
+	older.commitRecords(&record.SetFeed{Settings: hourOfFeed})
+	place := changes.Place{HashRange: cluster.AllHashes, Version: older.applied.Version}
+	standby.commitRecords(&record.BeginRestore{Backup: "b", Version: 1 << 50})
 	b.pays(wire.Applied, "the call", 0)
 
 	b.home = older
@@ -181,8 +182,8 @@ func TestAReplayTakesTheTracesOfACheck(t *testing.T) {
 	b.tellOfLoss()
 	b.check()
 	page := must(older.ReadFeed(new(feed.Reader), &changes.Question{Raw: true}, place, feed.Budget{Bytes: 1 << 20}))
-	step := must(DecodeStep(EncodeStep(&Replay{Backup: "b", Next: ReplayPoint{Count: 1}, Records: page.Records}, older.clock.Wall)))
-	standby.commitRecords(step, &FinishReplay{"b", ReplayPoint{Count: 1}})
+	step := must(record.DecodeStep(record.EncodeStep(&record.Replay{Backup: "b", Next: record.ReplayPoint{Count: 1}, Records: page.Records}, older.clock.Wall)))
+	standby.commitRecords(step, &record.FinishReplay{Backup: "b", At: record.ReplayPoint{Count: 1}})
 	b.home = standby
 	b.resolves(wire.TooOld, 0, 0)
 }
@@ -247,8 +248,8 @@ func TestAnIdleShardLogsItsLossAndStaysEmpty(t *testing.T) {
 	now := o.clock
 	now.At, now.LostIn = cluster.Position{Epoch: o.Applied().Epoch, Seq: o.Applied().Seq + 1}, 1
 	stage := o.Origin().Stage
-	if p, m := o.ExecuteMove(now), &o.overlay.meta; !p.Made() || m.carried().Lost != clockAt(now.Wall) || m.origin.Stage != stage {
-		t.Errorf("the shard has the loss %+v and the stage %d", m.lost, m.origin.Stage)
+	if p, m := o.ExecuteMove(now), &o.overlay.Meta; !p.Made() || m.Carried().Lost != record.ClockAt(now.Wall) || m.Origin.Stage != stage {
+		t.Errorf("the shard has the loss %+v and the stage %d", m.Lost, m.Origin.Stage)
 	}
 }
 
@@ -266,6 +267,6 @@ func TestOnlyAMarkThatCoversItsCallLiftsATrace(t *testing.T) {
 
 func TestAGuestTakesNoPartOfAnIDThatIsPastItsWindow(t *testing.T) {
 	b := newBranches(t)
-	b.guest.commitRecords(&newHorizon{ids.Horizon{Edge: clockAt(startClock.Wall) + 1}})
+	b.guest.commitRecords(&record.SetHorizon{Horizon: ids.Horizon{Edge: record.ClockAt(startClock.Wall) + 1}})
 	b.pays(wire.TooOld, "a call whose trace may have gone", unnamed)
 }

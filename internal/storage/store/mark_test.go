@@ -8,7 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func TestAForgottenIDTurnsAwayItsOwnAttemptsAndNoOthers(t *testing.T) { outliveAMark(t, false) }
@@ -56,7 +58,7 @@ func outliveAMark(t *testing.T, resolves bool) {
 		gets(wire.Applied, "a new call", attempt("order", r.clock.Wall.UnixMilli(), false))
 		return
 	}
-	gets(wire.Conflict, "a peek at the mark", &wire.Request{Kind: wire.KindPeek, Partition: first.Partition, Name: MarkName(first.Name)})
+	gets(wire.Conflict, "a peek at the mark", &wire.Request{Kind: wire.KindPeek, Partition: first.Partition, Name: record.MarkName(first.Name)})
 	gets(wire.Applied, "a new call with no time", attempt("order", 0, false))
 }
 
@@ -122,9 +124,9 @@ func TestAnUndatedRetryNeverOutlivesItsID(t *testing.T) {
 func TestAVerdictThatIsCutShortIsNotAdopted(t *testing.T) {
 	request := commitAt(startClock.Wall, 1, add("gold", 1))
 	for _, o := range []wire.Outcome{{Status: wire.Applied, Version: 1 << 40, Counters: []int64{1000, 5}}, {Status: wire.Refused, Reason: wire.ReasonCancelled}} {
-		whole := appendVerdict(nil, request, &o)
+		whole := record.AppendVerdict(nil, request, &o)
 		for size := range len(whole) + 1 {
-			if err := CheckVerdict(request.Partition, []byte("order"), wire.Value{Kind: wire.Bytes, Bytes: whole[:size]}); (err == nil) != (size == len(whole)) {
+			if err := record.CheckVerdict(request.Partition, []byte("order"), wire.Value{Kind: wire.Bytes, Bytes: whole[:size]}); (err == nil) != (size == len(whole)) {
 				t.Errorf("%d of %d bytes give %v", size, len(whole), err)
 			}
 		}
@@ -134,7 +136,7 @@ func TestAVerdictThatIsCutShortIsNotAdopted(t *testing.T) {
 func TestARepeatIsNotToldToBeginAgainAfterItsIDCameBack(t *testing.T) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
 	first := namedAt(r, 20*time.Second)
-	verdict := wire.Value{Kind: wire.Bytes, Bytes: appendVerdict(nil, first, new(r.outcome(first))), Deadline: r.wallDeadline() + 20_000}
+	verdict := wire.Value{Kind: wire.Bytes, Bytes: record.AppendVerdict(nil, first, new(r.outcome(first))), Deadline: r.wallDeadline() + 20_000}
 	for _, kind := range []wire.Kind{wire.KindForgetID, wire.KindAdoptID} {
 		r.outcome(&wire.Request{Kind: kind, Partition: first.Partition, Name: first.Name, Verdict: &verdict})
 	}
@@ -194,8 +196,8 @@ func TestAnExportOfTheLastReleaseGetsTheMarksOfLevel2(t *testing.T) {
 	r := expiringReplica(t)
 	r.payAndForget(namedAt(r, 0), func() {})
 	c, found := r.Capture(), false
-	note := func(row *Row, _ Cursor) error { found = found || row.isMark(); return nil }
-	check(t, c.Scan(Selection{KeysOnly: true, Named: true}, Cursor{}, Visitor{Record: note, Interrupt: func() {}}))
+	note := func(row *record.Row, _ engine.Cursor) error { found = found || row.IsMark(); return nil }
+	check(t, c.Scan(engine.Selection{KeysOnly: true, Named: true}, engine.Cursor{}, engine.Visitor{Record: note, Interrupt: func() {}}))
 	if check(t, c.Discard()); !found {
 		t.Error("it has no mark")
 	}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -140,8 +141,8 @@ func (m *market) drawGets(calls []Call) {
 
 // entry appends a payload of trades whose counters end near their starting values.
 func (m *market) entry(b []byte, version wire.Version, now time.Time) []byte {
-	header := entryHeader{level: startClock.Level, time: clockAt(now), clock: clockAt(now), base: version}
-	b = header.append(b)
+	header := record.Header{Level: startClock.Level, Time: record.ClockAt(now), Clock: record.ClockAt(now), Base: version}
+	b = header.Append(b)
 	var (
 		writes   [5]txn.Write
 		counters [4]int64
@@ -158,7 +159,7 @@ func (m *market) entry(b []byte, version wire.Version, now time.Time) []byte {
 		result := txn.Result{Outcome: wire.Outcome{Status: wire.Applied, Version: version, Counters: counters[:]}, Writes: writes[:]}
 		id := uuidAt(now, m.Uint64())
 		m.ops = result.Outcome.Append(binary.LittleEndian.AppendUint64(m.ops[:0], m.Uint64()))
-		b = header.appendCommit(b, &ids.Record{Partition: m.realm(), ID: id[:], Named: m.named, Verdict: m.ops}, &result, version)
+		b = header.AppendCommit(b, &ids.Record{Partition: m.realm(), ID: id[:], Named: m.named, Verdict: m.ops}, &result, version)
 	}
 	return b
 }

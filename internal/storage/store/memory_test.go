@@ -66,8 +66,8 @@ func TestOwnerNeverWaitsForStalledDisk(t *testing.T) {
 			r.Flush()
 		}
 	}
-	if used := e.pool.Used(); !e.Starved() || used < e.memory.limit/2 || used > e.memory.limit {
-		t.Fatalf("starved is %v with %d of %d bytes used", e.Starved(), used, e.memory.limit)
+	if used := e.Pool.Used(); !e.Starved() || used < e.Memory.Limit/2 || used > e.Memory.Limit {
+		t.Fatalf("starved is %v with %d of %d bytes used", e.Starved(), used, e.Memory.Limit)
 	}
 	resume()
 
@@ -92,22 +92,22 @@ func TestBudgetFollowsDemand(t *testing.T) {
 	for _, r := range all {
 		r.forgetful = true
 	}
-	if used := e.pool.Used(); used != 0 {
+	if used := e.Pool.Used(); used != 0 {
 		t.Fatalf("idle shards hold %d bytes", used)
 	}
 	// So many open databases leave the tables only their least part.
-	tables := e.memory.limit / 2
+	tables := e.Memory.Limit / 2
 	fill := func(busy []*replica) {
 		for n := range 1000 {
 			r := busy[n%len(busy)]
 			r.executeAll(fillCall(r, int(r.Applied().Seq)), func(*Call, []byte) {})
 			r.owner.poll()
-			if used := e.pool.Used(); used > tables*21/20 {
-				t.Fatalf("%d of %d bytes are used", used, e.memory.limit)
+			if used := e.Pool.Used(); used > tables*21/20 {
+				t.Fatalf("%d of %d bytes are used", used, e.Memory.Limit)
 			}
 		}
 	}
-	share := func(r *replica) int64 { return 100 * (r.use.dirty() + r.use.cache.Load()) / tables }
+	share := func(r *replica) int64 { return 100 * (r.Use.Dirty() + r.Use.Cache.Load()) / tables }
 	if fill(all[:1]); share(all[0]) < 80 {
 		t.Fatalf("the only busy shard has %d%%", share(all[0]))
 	}
@@ -130,7 +130,7 @@ func TestCacheGoesToReplicasThatServe(t *testing.T) {
 			follower.flush()
 		}
 	}
-	if h, f := head.use.cache.Load(), follower.use.cache.Load(); h < 3*f {
+	if h, f := head.Use.Cache.Load(), follower.Use.Cache.Load(); h < 3*f {
 		t.Fatalf("the head caches %d bytes and the follower %d", h, f)
 	}
 }
@@ -142,7 +142,7 @@ func (r *replica) fillWithin(limit int64) {
 	for n := range 800 {
 		r.executeAll(fillCall(r, n), func(*Call, []byte) {})
 		r.owner.poll()
-		if used := r.env.pool.Used(); used > limit*21/20 {
+		if used := r.env.Pool.Used(); used > limit*21/20 {
 			r.t.Fatalf("%d of %d bytes are used", used, limit)
 		}
 	}
@@ -151,25 +151,25 @@ func (r *replica) fillWithin(limit int64) {
 func TestOpenDatabasesTakeTheirMemoryFromTheTables(t *testing.T) {
 	const databases = 20
 	e := newEnv(t, vfs.NewMem(), 32<<20)
-	openReplicas(t, e, numbered("", databases)...)[0].fillWithin(e.memory.limit - databases*disk.OpenMemory)
+	openReplicas(t, e, numbered("", databases)...)[0].fillWithin(e.Memory.Limit - databases*disk.OpenMemory)
 }
 
 func TestOpenDatabasesThatTheTablesCannotPayForTakeRoomFromTheLedger(t *testing.T) {
 	const beyond = 8
 	e := newEnv(t, vfs.NewMem(), 32<<20)
-	free, paidFor := e.ledger.Calls.Free(), int(e.memory.limit/2/disk.OpenMemory)
-	if openReplicas(t, e, numbered("first", paidFor)...); e.ledger.Calls.Free() != free {
+	free, paidFor := e.Ledger.Calls.Free(), int(e.Memory.Limit/2/disk.OpenMemory)
+	if openReplicas(t, e, numbered("first", paidFor)...); e.Ledger.Calls.Free() != free {
 		t.Fatal("the tables and the ledger both pay for the first databases")
 	}
-	if openReplicas(t, e, numbered("more", beyond)...); free-e.ledger.Calls.Free() < (beyond-1)*disk.OpenMemory {
-		t.Fatalf("%d more databases have taken %d bytes", beyond, free-e.ledger.Calls.Free())
+	if openReplicas(t, e, numbered("more", beyond)...); free-e.Ledger.Calls.Free() < (beyond-1)*disk.OpenMemory {
+		t.Fatalf("%d more databases have taken %d bytes", beyond, free-e.Ledger.Calls.Free())
 	}
 }
 
 func TestTheLeastBudgetPaysForAHundredDatabases(t *testing.T) {
 	const databases = 100
 	e := newEnv(t, vfs.NewMem(), leastStores)
-	others := func() int64 { return e.memory.tables() + int64(e.ledger.Common()) + e.disk.Lookups().Room() }
+	others := func() int64 { return e.Memory.Tables() + int64(e.Ledger.Common()) + e.Disk.Lookups().Room() }
 	before := others()
 	if openReplicas(t, e, numbered("", databases)...); before-others() != databases*disk.OpenMemory {
 		t.Fatalf("they take %d bytes, and others have given up %d", databases*disk.OpenMemory, before-others())
@@ -186,7 +186,7 @@ func TestAnOwnerThatIsHeldUpStopsNoEviction(t *testing.T) {
 			held.flush()
 		}
 	}
-	head.fillWithin(e.memory.limit)
+	head.fillWithin(e.Memory.Limit)
 }
 
 // A database closes only after its flush has ended, and that may take as long as a stall.
@@ -205,7 +205,7 @@ func TestAShardThatIsClosingLeavesItsCacheToOthers(t *testing.T) {
 				return nil
 			})), 32<<20)
 			leaving, staying := openReplica(t, e, "leaving"), openReplica(t, e, "staying")
-			leaving.fillWithin(e.memory.limit)
+			leaving.fillWithin(e.Memory.Limit)
 			leaving.flush()
 
 			var closing sync.WaitGroup
@@ -215,15 +215,15 @@ func TestAShardThatIsClosingLeavesItsCacheToOthers(t *testing.T) {
 			flushing.Store(false)
 			leaving.write(add("last", 1))
 			leaving.Flush()
-			leaving.until(func() bool { leaving.wake(); return flushing.Load() })
+			leaving.until(func() bool { leaving.Wake(); return flushing.Load() })
 			if how == "damaged" {
 				leaving.Condemn()
 				leaving.Poll()
 			} else {
 				closing.Go(func() { _ = leaving.Close() })
 			}
-			<-leaving.database().context().Done()
-			staying.fillWithin(e.memory.limit)
+			<-leaving.Database().Context().Done()
+			staying.fillWithin(e.Memory.Limit)
 		})
 	}
 }
@@ -258,10 +258,10 @@ func TestLongNamesOfPartitionsKeepTheTablesWithinTheirBudget(t *testing.T) {
 	for _, r := range replicas {
 		r.Apply(head.log[0])
 	}
-	used := e.pool.Used()
+	used := e.Pool.Used()
 	stall.Unlock()
-	if used > e.memory.limit {
-		t.Fatalf("%d of %d bytes are used", used, e.memory.limit)
+	if used > e.Memory.Limit {
+		t.Fatalf("%d of %d bytes are used", used, e.Memory.Limit)
 	}
 	// Those that were refused have no flush of their own to wait for.
 	for _, r := range slices.Backward(replicas) {
@@ -273,14 +273,14 @@ func TestReadsThatMustWaitForMemoryCopyNoValue(t *testing.T) {
 	const reads = 32
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "s")
 	r.write(put("save", make([]byte, wire.MaxValue)))
-	others := r.env.ledger.Reads.Lease()
+	others := r.env.Ledger.Reads.Lease()
 	others.Reserve(1 << 30)
 	calls := make([]Call, reads)
 	for i := range calls {
 		calls[i] = callOf(readOf(wire.Op{Code: wire.OpGet, Key: []byte("save")}))
 	}
-	all := r.env.ledger.Reads.Lease()
-	all.Set(r.env.ledger.Reads.Free())
+	all := r.env.Ledger.Reads.Lease()
+	all.Set(r.env.Ledger.Reads.Free())
 
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)

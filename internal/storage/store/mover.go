@@ -10,6 +10,7 @@ import (
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // This file has what a head does for any move (see package move). movesource.go and movetarget.go have the two sides, and
@@ -67,7 +68,9 @@ func (s *Shard) Configure(c *cluster.Config) {
 }
 
 // inDoubt reports whether the state may own a range that a lost entry has given away.
-func (s *Shard) inDoubt(state *meta) bool { return s.doubt != 0 && s.doubt != state.moves.Surveyed }
+func (s *Shard) inDoubt(state *record.Meta) bool {
+	return s.doubt != 0 && s.doubt != state.Moves.Surveyed
+}
 
 // InDoubt reports whether the shard serves nothing until it has made a survey, as of the last entry applied.
 func (s *Shard) InDoubt() bool { return s.inDoubt(&s.applied) }
@@ -75,13 +78,13 @@ func (s *Shard) InDoubt() bool { return s.inDoubt(&s.applied) }
 // Moving reports whether ExecuteMove has work even if it is given no message. tick says that time-outs are to be looked at.
 func (s *Shard) Moving(tick bool) bool {
 	v := &s.mover
-	if s.usable() && (v.stirred || tick) && s.applied.lacksLoss(s.lostIn) {
+	if s.usable() && (v.stirred || tick) && s.applied.LacksLoss(s.lostIn) {
 		return true
 	} else if s.shardCount == 0 || !s.usable() {
 		return false
 	}
-	return v.stirred || tick && (v.sending != nil || v.adopt || !s.applied.moves.Idle() || s.inDoubt(&s.applied)) ||
-		v.sending.wantsPage(s.env.movePage()) && s.scanIsDue(v.sending.scan) || v.erasure != nil && v.erasedAt <= s.applied.position.Seq && s.scanIsDue(v.erasure)
+	return v.stirred || tick && (v.sending != nil || v.adopt || !s.applied.Moves.Idle() || s.inDoubt(&s.applied)) ||
+		v.sending.wantsPage(s.env.movePage()) && s.scanIsDue(v.sending.scan) || v.erasure != nil && v.erasedAt <= s.applied.Position.Seq && s.scanIsDue(v.erasure)
 }
 
 // ExecuteMove is Execute for moves. now.Heard has their messages.
@@ -121,11 +124,11 @@ func (s *Shard) ExecuteMove(now Now) (p Proposal) {
 }
 
 // decodeMoves comes before the entry's first record, since messages may raise its time.
-func (x *execution) decodeMoves() (heard []Move) {
+func (x *execution) decodeMoves() (heard []record.Move) {
 	for _, encoded := range x.now.Heard {
-		var m Move
-		if m.parse(encoded) == nil && m.To == x.id && m.From != x.id {
-			heard, x.header.time = append(heard, m), max(x.header.time, ids.Millis(m.Time))
+		var m record.Move
+		if m.Parse(encoded) == nil && m.To == x.ID && m.From != x.ID {
+			heard, x.header.Time = append(heard, m), max(x.header.Time, ids.Millis(m.Time))
 			x.expected += len(encoded)
 		}
 	}
@@ -134,12 +137,12 @@ func (x *execution) decodeMoves() (heard []Move) {
 
 // mayMove holds back a move that a rebuild has forgotten or a loss has brought back, until the service knows of it.
 func (x *execution) mayMove() bool {
-	state := &x.overlay.meta
-	known := x.marked || state.moves.In == nil && state.moves.Out == nil
+	state := &x.overlay.Meta
+	known := x.marked || state.Moves.In == nil && state.Moves.Out == nil
 	return known && !x.inDoubt(state) && !x.accessIn(state).LacksRestore()
 }
 
-func (x *execution) hearMove(m *Move) {
+func (x *execution) hearMove(m *record.Move) {
 	switch {
 	case m.Verb == move.Ask:
 		x.hearAsk(&m.Message)
@@ -153,7 +156,7 @@ func (x *execution) hearMove(m *Move) {
 
 // post sends a message once the entry has committed.
 func (x *execution) post(m move.Message, repeated bool) {
-	m.From, m.Time, m.Doubt, m.Base = x.id, int64(x.header.time), x.doubt, x.overlay.meta.base()
+	m.From, m.Time, m.Doubt, m.Base = x.ID, int64(x.header.Time), x.doubt, x.overlay.Meta.Base()
 	x.mover.letters = append(x.mover.letters, move.Letter{To: m.To, Body: m.Append(nil), Repeated: repeated})
 }
 
@@ -192,13 +195,13 @@ const reachSlack = 1 << 30
 
 // reaches reports whether a step that raises the versions may be logged. If not, it may be once this entry has committed.
 // A later head that lacks the step could otherwise not tell which versions this one has issued behind it.
-func (x *execution) reaches(step *Move) bool {
-	needed := max(step.floor(), step.highest)
-	if needed <= max(x.nextVersion(), x.applied.moves.Reach) {
+func (x *execution) reaches(step *record.Move) bool {
+	needed := max(step.Floor(), step.Highest)
+	if needed <= max(x.nextVersion(), x.applied.Moves.Reach) {
 		return true
 	}
-	if needed > x.overlay.meta.moves.Reach {
-		x.logMove(move.Message{Verb: move.Reach, Version: needed + step.scatter() + reachSlack, Base: step.Base})
+	if needed > x.overlay.Meta.Moves.Reach {
+		x.logMove(move.Message{Verb: move.Reach, Version: needed + step.Scatter() + reachSlack, Base: step.Base})
 	}
 	return false
 }
@@ -207,7 +210,7 @@ func (x *execution) logMove(m move.Message) {
 	if m.Verb != move.Erase && m.Verb != move.Erased {
 		x.mover.decidedAt = x.now.At.Seq
 	}
-	switch x.log(&Move{Message: m}); m.Verb {
+	switch x.log(&record.Move{Message: m}); m.Verb {
 	case move.Release, move.Yield:
 		x.crossHead().Release(m.HashRange)
 	case move.Acquire, move.Reclaim:
@@ -215,11 +218,11 @@ func (x *execution) logMove(m move.Message) {
 	}
 }
 
-func (x *execution) owners() cluster.Owners { return x.ownersIn(&x.overlay.meta) }
+func (x *execution) owners() cluster.Owners { return x.ownersIn(&x.overlay.Meta) }
 
 // latestWord returns the highest Since that the shard's table has in a range.
 func (x *execution) latestWord(r cluster.HashRange) (since wire.Version) {
-	for _, o := range x.overlay.meta.ranges {
+	for _, o := range x.overlay.Meta.Ranges {
 		if o.Overlaps(r) {
 			since = max(since, wire.Version(o.Since))
 		}
@@ -229,13 +232,13 @@ func (x *execution) latestWord(r cluster.HashRange) (since wire.Version) {
 
 // isLitter reports whether the rows that the shard has of another's partition will never be its own. A move brings them anew.
 func (x *execution) isLitter(partition []byte) bool {
-	h, state := cluster.HashOfBytes(partition), &x.overlay.meta.moves
+	h, state := cluster.HashOfBytes(partition), &x.overlay.Meta.Moves
 	return x.shardCount > 0 && (state.In == nil || !state.In.Has(h)) && (state.Out == nil || !state.Out.Has(h))
 }
 
 // tendErasure has one page under way at a time, so that a trade never waits in the chain behind more.
 func (x *execution) tendErasure() {
-	v, litter := &x.mover, x.overlay.meta.moves.Litter
+	v, litter := &x.mover, x.overlay.Meta.Moves.Litter
 	if len(litter) == 0 || x.now.Shortage.State >= cluster.DiskExhausted {
 		v.erasure = nil
 		return
@@ -243,7 +246,7 @@ func (x *execution) tendErasure() {
 	if v.erasure == nil {
 		v.erasure = x.newScan(slices.Clone(litter), true)
 	}
-	if v.erasedAt > x.applied.position.Seq {
+	if v.erasedAt > x.applied.Position.Seq {
 		return
 	}
 	if changes := x.takePage(v.erasure); len(changes) > 0 {

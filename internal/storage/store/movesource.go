@@ -11,6 +11,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/move"
+	"example.com/catena/internal/storage/store/record"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 	// One piece is under way at a time. It has a page for each tripPerPage of its round trip, so that
 	// a slow chain does not slow the move, and the wait behind a piece stays a small part of a commit.
 	tripPerPage      = 8 * time.Millisecond
-	mostPagesInPiece = fullEntry / usualMovePage
+	mostPagesInPiece = record.FullEntry / usualMovePage
 )
 
 // sending is a move until its release.
@@ -57,9 +58,9 @@ func (s *Shard) BeginMove(r cluster.HashRange, to cluster.ShardID) error {
 	case busy != nil && busy.HashRange == r && busy.Shard == to:
 		return nil
 	case busy != nil:
-		return fmt.Errorf("shard %d is handing %v to shard %d", s.id, busy.HashRange, busy.Shard)
-	case r.First > r.Last || to == s.id || int(to) >= s.shardCount:
-		return fmt.Errorf("shard %d knows no other shard %d that could take %v", s.id, to, r)
+		return fmt.Errorf("shard %d is handing %v to shard %d", s.ID, busy.HashRange, busy.Shard)
+	case r.First > r.Last || to == s.ID || int(to) >= s.shardCount:
+		return fmt.Errorf("shard %d knows no other shard %d that could take %v", s.ID, to, r)
 	}
 	if err := s.checkSource(&s.applied, r); err != nil {
 		return err
@@ -77,7 +78,7 @@ func (s *Shard) abandon(why string) {
 	}
 }
 
-func (s *Shard) checkSource(state *meta, r cluster.HashRange) error {
+func (s *Shard) checkSource(state *record.Meta, r cluster.HashRange) error {
 	if access := s.accessIn(state); access != cluster.Unrestricted {
 		return restriction(access)
 	}
@@ -87,37 +88,37 @@ func (s *Shard) checkSource(state *meta, r cluster.HashRange) error {
 	if err := s.RequireChecked(); err != nil {
 		return err
 	}
-	parts := s.ownersIn(state).RangesOf(s.id, r)
+	parts := s.ownersIn(state).RangesOf(s.ID, r)
 	for i, next := 0, r.First; i < len(parts) && parts[i].First == next; i++ {
 		if next = parts[i].Last + 1; parts[i].Last == r.Last {
 			return nil
 		}
 	}
-	return fmt.Errorf("shard %d does not own all of %v", s.id, r)
+	return fmt.Errorf("shard %d does not own all of %v", s.ID, r)
 }
 
 // follow takes the changes of a record that the head has executed. Holds and decisions go with the release.
-func (w *sending) follow(changes []change) {
-	if w.scan == nil || len(changes) == 0 || w.size > mostBacklog || !w.Has(cluster.HashOfBytes(changes[0].key.Partition)) {
+func (w *sending) follow(changes []record.Change) {
+	if w.scan == nil || len(changes) == 0 || w.size > mostBacklog || !w.Has(cluster.HashOfBytes(changes[0].Key.Partition)) {
 		return
 	}
 	for i := range changes {
-		k := &changes[i].key
-		if c := (movedChange{k.Space, k.Partition, k.Name, changes[i].value}); c.value.Kind == deletedPrefix {
-			w.add(&movedChange{space: spacePrefixes, partition: k.Partition, name: k.Name})
-		} else if !isPending(k.Space) {
+		k := &changes[i].Key
+		if c := (record.MovedChange{Space: k.Space, Partition: k.Partition, Name: k.Name, Value: changes[i].Value}); c.Value.Kind == record.DeletedPrefix {
+			w.add(&record.MovedChange{Space: record.SpacePrefixes, Partition: k.Partition, Name: k.Name})
+		} else if !record.IsPending(k.Space) {
 			w.add(&c)
 		}
 	}
 }
 
-func (w *sending) add(c *movedChange) {
-	if len(w.backlog) == 0 || len(w.backlog[len(w.backlog)-1]) >= fullEntry {
+func (w *sending) add(c *record.MovedChange) {
+	if len(w.backlog) == 0 || len(w.backlog[len(w.backlog)-1]) >= record.FullEntry {
 		w.backlog = append(w.backlog, nil)
 	}
 	piece := &w.backlog[len(w.backlog)-1]
 	before := len(*piece)
-	*piece = c.append(*piece)
+	*piece = c.Append(*piece)
 	w.size += len(*piece) - before
 }
 
@@ -137,7 +138,7 @@ func (w *sending) answered(now time.Duration) {
 }
 
 func (x *execution) hearAsSource(m *move.Message) {
-	w, out := x.mover.sending, x.overlay.meta.moves.Out
+	w, out := x.mover.sending, x.overlay.Meta.Moves.Out
 	if w != nil && w.Nonce == m.Nonce && w.awaited != nil && w.scan == nil {
 		switch m.Verb {
 		case move.Refusal:
@@ -167,7 +168,7 @@ func (x *execution) hearAsSource(m *move.Message) {
 	case m.Verb == move.Lacking && out.IsAbout(m) && m.Query == x.mover.query && m.Query != 0:
 		reclaim := out.Answer(move.Reclaim)
 		reclaim.Version, reclaim.Pending = m.Version, out.Pending
-		if x.reaches(&Move{Message: reclaim}) {
+		if x.reaches(&record.Move{Message: reclaim}) {
 			x.logMove(reclaim)
 			x.uncheck()
 		}
@@ -175,14 +176,14 @@ func (x *execution) hearAsSource(m *move.Message) {
 }
 
 func (x *execution) tendSending() {
-	w, state := x.mover.sending, &x.overlay.meta
+	w, state := x.mover.sending, &x.overlay.Meta
 	if w == nil {
 		return
 	}
 	if w.Nonce == 0 {
-		w.Nonce, w.withFeed = x.random()|1, state.feed.On()
+		w.Nonce, w.withFeed = x.random()|1, state.Feed.On()
 		offer := w.Message
-		offer.Verb, offer.Version, offer.Body = move.Offer, state.version, offerFeed(&state.feed)
+		offer.Verb, offer.Version, offer.Body = move.Offer, state.Version, record.OfferFeed(&state.Feed)
 		x.await(w, offer)
 	}
 	if err := x.checkSending(w); err != nil {
@@ -190,7 +191,7 @@ func (x *execution) tendSending() {
 		return
 	}
 	if w.wantsPage(x.env.movePage()) {
-		_ = eachMoved(x.takePage(w.scan), func(c *movedChange) {
+		_ = record.EachMoved(x.takePage(w.scan), func(c *record.MovedChange) {
 			if !x.isOutdated(c) {
 				w.add(c)
 			}
@@ -216,10 +217,10 @@ func (x *execution) checkSending(w *sending) error {
 		return errors.New(w.refusal)
 	case w.awaited != nil && x.now.Mono-w.askedAt > movePatience:
 		return fmt.Errorf("shard %d has not answered for %v", w.To, movePatience)
-	case x.overlay.meta.feed.On() && !w.withFeed:
+	case x.overlay.Meta.Feed.On() && !w.withFeed:
 		return errors.New("the change feed was turned on")
 	}
-	return x.checkSource(&x.overlay.meta, w.HashRange)
+	return x.checkSource(&x.overlay.Meta, w.HashRange)
 }
 
 func (x *execution) await(w *sending, m move.Message) {
@@ -248,8 +249,8 @@ func (x *execution) tryRelease(w *sending) bool {
 		return false
 	}
 	release := w.Message
-	release.Verb, release.From = move.Release, x.id
-	x.overlay.meta.carried().putIn(&release)
+	release.Verb, release.From = move.Release, x.ID
+	x.overlay.Meta.Carried().PutIn(&release)
 	release.Body, release.Pending = bytes.Join(w.backlog, nil), pending.Append(nil)
 	x.mover.sending, x.mover.acquire = nil, repeat{trip: w.repeat.trip}
 	x.logMove(release)
@@ -257,7 +258,7 @@ func (x *execution) tryRelease(w *sending) bool {
 }
 
 func (x *execution) tendDeparture() {
-	out := x.overlay.meta.moves.Out
+	out := x.overlay.Meta.Moves.Out
 	if out == nil {
 		return
 	}

@@ -28,8 +28,8 @@ type MoveStatus struct {
 
 // MoveStatus is for a head.
 func (s *Shard) MoveStatus() MoveStatus {
-	v, state := &s.mover, &s.applied.moves
-	status := MoveStatus{Ranges: s.applied.ranges, Obstacle: v.abandoned, Erasing: len(state.Litter) > 0, Surveying: v.adopt || s.inDoubt(&s.applied)}
+	v, state := &s.mover, &s.applied.Moves
+	status := MoveStatus{Ranges: s.applied.Ranges, Obstacle: v.abandoned, Erasing: len(state.Litter) > 0, Surveying: v.adopt || s.inDoubt(&s.applied)}
 	status.TellsAccess, status.Access = true, s.Access()
 	if in := state.In; in != nil {
 		status.Receiving = &cluster.Ownership{HashRange: in.HashRange, Shard: in.From}
@@ -50,8 +50,28 @@ func (s *Shard) MoveStatus() MoveStatus {
 
 // departure returns the release that the target may lack, whether or not it is applied.
 func (s *Shard) departure() *move.Message {
-	if s.applied.moves.Out == nil && s.overlay.unapplied() > 0 {
-		return s.overlay.meta.moves.Out
+	if s.applied.Moves.Out == nil && s.overlay.Unapplied() > 0 {
+		return s.overlay.Meta.Moves.Out
 	}
-	return s.applied.moves.Out
+	return s.applied.Moves.Out
 }
+
+// Spell returns what a leading head must report of its moves, or zero.
+func (s *Shard) Spell() cluster.Spell {
+	v, state := &s.mover, &s.applied.Moves
+	moving := v.sending != nil || v.offered != nil || v.adopt || state.In != nil || state.Out != nil ||
+		s.spell.Moving() && v.decidedAt > s.applied.Position.Seq
+	if moving != s.spell.Moving() {
+		s.spell++
+	}
+	if !moving && !s.marked {
+		return 0
+	}
+	if s.spell == 0 {
+		s.spell = 2
+	}
+	return s.spell
+}
+
+// mayChangeRanges reports whether the service has recorded the present spell, and so would notice a loss in it.
+func (s *Shard) mayChangeRanges() bool { return s.spell.Moving() && s.spell == s.recordedSpell }

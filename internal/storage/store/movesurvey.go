@@ -3,6 +3,7 @@ package store
 import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/move"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // OpenLostRanges has a head take, with no rows, the ranges that were last given to its shard and that no shard has any more.
@@ -13,13 +14,13 @@ func (s *Shard) OpenLostRanges() {
 }
 
 // Forfeited is move.State.Forfeited, as of the last entry applied.
-func (s *Shard) Forfeited() cluster.RangeTable { return s.applied.moves.Forfeited }
+func (s *Shard) Forfeited() cluster.RangeTable { return s.applied.Moves.Forfeited }
 
 // hearAsk is for a closed shard too, or two of them would wait for each other.
 func (x *execution) hearAsk(m *move.Message) {
-	state := &x.overlay.meta
+	state := &x.overlay.Meta
 	// The asker's lost history may have released this copy's range, and an Acquire of that may still come.
-	if in := state.moves.In; in != nil && in.From == m.From && in.Doubt < m.Doubt && !in.IsAbout(m) {
+	if in := state.Moves.In; in != nil && in.From == m.From && in.Doubt < m.Doubt && !in.IsAbout(m) {
 		x.logMove(in.Answer(move.Drop))
 	}
 	// An asker that is in doubt may have a copy again that it has said it lacks.
@@ -27,7 +28,7 @@ func (x *execution) hearAsk(m *move.Message) {
 		x.mover.query = 0
 	}
 	table := m.Answer(move.Table)
-	table.Version, table.Body = x.nextVersion(), new(state.moves.StandingOf(state.ranges, x.now.Issuer)).Append(nil)
+	table.Version, table.Body = x.nextVersion(), new(state.Moves.StandingOf(state.Ranges, x.now.Issuer)).Append(nil)
 	x.post(table, true)
 }
 
@@ -38,17 +39,17 @@ func (x *execution) hearTable(m *move.Message) {
 }
 
 func (x *execution) tendSurvey() {
-	v, state := &x.mover, &x.overlay.meta
+	v, state := &x.mover, &x.overlay.Meta
 	doubted := x.inDoubt(state)
 	if !doubted && !v.adopt || v.adopt && !x.mayChangeRanges() || x.accessIn(state).LacksRestore() || x.doubt == cluster.EndlessDoubt {
 		return
 	}
 	if v.survey == nil {
-		v.survey, v.ask = move.NewSurvey(x.id, x.shardCount, x.random()), repeat{}
+		v.survey, v.ask = move.NewSurvey(x.ID, x.shardCount, x.random()), repeat{}
 	}
 	if v.survey.Complete() {
 		// The query is random, and the same when the end comes within reach.
-		if end := v.survey.End(x.now.Issuer, x.nextVersion(), state.base(), v.survey.Query); x.reaches(&Move{Message: end}) {
+		if end := v.survey.End(x.now.Issuer, x.nextVersion(), state.Base(), v.survey.Query); x.reaches(&record.Move{Message: end}) {
 			x.conclude(end, doubted)
 			v.survey, v.adopt = nil, false
 		}
@@ -59,7 +60,7 @@ func (x *execution) tendSurvey() {
 	if doubted {
 		ask.Count = 1
 	}
-	if out := state.moves.Out; out != nil {
+	if out := state.Moves.Out; out != nil {
 		ask.Nonce, ask.Number = out.Nonce, out.Number
 	}
 	var asks []move.Message
@@ -72,12 +73,12 @@ func (x *execution) tendSurvey() {
 // conclude logs a survey's result. A shard that is not in doubt only adopts: its ranges may have moved since the others have answered.
 func (x *execution) conclude(end move.Message, doubted bool) {
 	v, owners := &x.mover, x.owners()
-	state := &x.overlay.meta
-	steps := v.survey.Conclude(owners, &state.moves, v.adopt)
+	state := &x.overlay.Meta
+	steps := v.survey.Conclude(owners, &state.Moves, v.adopt)
 	end.Doubt = x.doubt
 	x.logMove(end)
 	for _, step := range steps {
-		owned := owners.Locate(step.First) == x.id
+		owned := owners.Locate(step.First) == x.ID
 		if owned {
 			step.Count = 1
 		}

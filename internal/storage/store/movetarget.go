@@ -5,10 +5,11 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/move"
+	"example.com/catena/internal/storage/store/record"
 )
 
-func (x *execution) hearAsTarget(step *Move) {
-	m, in := &step.Message, x.overlay.meta.moves.In
+func (x *execution) hearAsTarget(step *record.Move) {
+	m, in := &step.Message, x.overlay.Meta.Moves.In
 	switch {
 	case m.Verb == move.Offer && in != nil && in.Nonce == m.Nonce:
 		x.mover.have.due = 0
@@ -37,17 +38,17 @@ func (x *execution) refuse(m *move.Message, why error) {
 }
 
 func (x *execution) checkOffer(m *move.Message) error {
-	switch state := &x.overlay.meta; {
-	case state.origin.Frozen:
+	switch state := &x.overlay.Meta; {
+	case state.Origin.Frozen:
 		return restriction(cluster.Frozen)
-	case state.moves.In != nil:
-		return fmt.Errorf("shard %d is being given another range", x.id)
-	case len(x.owners().RangesOf(x.id, m.HashRange)) > 0:
-		return fmt.Errorf("shard %d owns a part of the range", x.id)
-	case cluster.IsOneHash(x.owners().RangesOf(x.id, cluster.AllHashes)):
-		return fmt.Errorf("shard %d isolates a partition", x.id)
-	case state.moves.HasRowsIn(m.HashRange):
-		return fmt.Errorf("shard %d is erasing older rows of the range", x.id)
+	case state.Moves.In != nil:
+		return fmt.Errorf("shard %d is being given another range", x.ID)
+	case len(x.owners().RangesOf(x.ID, m.HashRange)) > 0:
+		return fmt.Errorf("shard %d owns a part of the range", x.ID)
+	case cluster.IsOneHash(x.owners().RangesOf(x.ID, cluster.AllHashes)):
+		return fmt.Errorf("shard %d isolates a partition", x.ID)
+	case state.Moves.HasRowsIn(m.HashRange):
+		return fmt.Errorf("shard %d is erasing older rows of the range", x.ID)
 	}
 	return x.checkRoomForCopy()
 }
@@ -61,7 +62,7 @@ func (x *execution) checkRoomForCopy() error {
 }
 
 // hearAcquire is stopped by no freeze and no full disk, since the range has no owner.
-func (x *execution) hearAcquire(step *Move, in *move.Message) {
+func (x *execution) hearAcquire(step *record.Move, in *move.Message) {
 	m := &step.Message
 	answer := m.Answer(move.Acquired)
 	switch {
@@ -84,7 +85,7 @@ func (x *execution) hearAcquire(step *Move, in *move.Message) {
 func (x *execution) tendArrival() {
 	if offer := x.mover.offered; offer != nil {
 		// The range has no owner while an Acquire waits, so its versions are provided for now.
-		acquire := Move{Message: *offer}
+		acquire := record.Move{Message: *offer}
 		acquire.Verb = move.Acquire
 		if err := x.checkOffer(offer); err != nil {
 			x.refuse(offer, err)
@@ -94,7 +95,7 @@ func (x *execution) tendArrival() {
 			x.mover.offered, x.mover.have = nil, repeat{}
 		}
 	}
-	if in := x.overlay.meta.moves.In; in != nil {
+	if in := x.overlay.Meta.Moves.In; in != nil {
 		x.postIfDue(&x.mover.have, in.Answer(move.Have))
 	}
 }

@@ -7,11 +7,12 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/storage/move"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func TestAShardThatIsolatesAPartitionTakesNoOtherRange(t *testing.T) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "s")
-	for i, step := range []*Assign{{HashRange: cluster.AllHashes, Shard: 1}, assignTo(0, 0), {HashRange: cluster.HashOf("q").Alone()}} {
+	for i, step := range []*record.Assign{{HashRange: cluster.AllHashes, Shard: 1}, assignTo(0, 0), {HashRange: cluster.HashOf("q").Alone()}} {
 		r.commitRecords(step)
 		x := execution{Shard: r.Shard}
 		if err := x.checkOffer(&move.Message{HashRange: cluster.HashRange{Last: 9}}); (err != nil) != (i == 1) {

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func TestANamedIDIsRememberedForAsLongAsItsCommitSays(t *testing.T) {
@@ -120,7 +121,7 @@ func TestAnIDIsEditedOnlyIfItHasTheExpectedVerdict(t *testing.T) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
 	order := func(amount int64) *wire.Request {
 		request := commitAt(r.clock.Wall, 1, add("gold", amount))
-		request.Name, request.Began = []byte("order"), int64(r.applied.earliest)
+		request.Name, request.Began = []byte("order"), int64(r.applied.Earliest)
 		return request
 	}
 	edit := func(kind wire.Kind, verdict []byte, want wire.Status) {
@@ -130,7 +131,7 @@ func TestAnIDIsEditedOnlyIfItHasTheExpectedVerdict(t *testing.T) {
 			t.Fatalf("got %+v, want the status %d", o, want)
 		}
 	}
-	paid := appendVerdict(nil, order(5), &wire.Outcome{Status: wire.Applied, Version: 7})
+	paid := record.AppendVerdict(nil, order(5), &wire.Outcome{Status: wire.Applied, Version: 7})
 	edit(wire.KindAdoptID, []byte("junk"), wire.Invalid)
 	edit(wire.KindAdoptID, paid, wire.Applied)
 	edit(wire.KindAdoptID, paid, wire.Applied)

@@ -9,14 +9,15 @@ import (
 
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // forgetting returns what an operator sends who lists the request's ID now.
 func (r *replica) forgetting(partition, name []byte) *wire.Request {
 	r.t.Helper()
 	forget := &wire.Request{Kind: wire.KindForgetID, Partition: partition, Name: name}
-	check(r.t, eachRow(encodeCapture(r.t, r.Capture()), func(row *Row) {
-		if row.Kind == NamedIDRow && bytes.Equal(row.Partition, partition) && bytes.Equal(row.Name, name) {
+	check(r.t, record.EachRow(encodeCapture(r.t, r.Capture()), func(row *record.Row) {
+		if row.Kind == record.NamedIDRow && bytes.Equal(row.Partition, partition) && bytes.Equal(row.Name, name) {
 			forget.Verdict = &wire.Value{Kind: wire.Bytes, Bytes: bytes.Clone(row.Value.Bytes)}
 		}
 	}))

@@ -27,8 +27,8 @@ func (v *view) overdue() wire.Deadline {
 	due := s.dueFor(!v.uncommitted)
 	bound := max(due-overdueAfter, nothingDue)
 	if call.overdue == 0 {
-		if call.overdue, call.since = bound, s.applied.version; v.uncommitted {
-			call.since = s.overlay.meta.version
+		if call.overdue, call.since = bound, s.applied.Version; v.uncommitted {
+			call.since = s.overlay.Meta.Version
 		}
 	}
 	// The clock may have gone back, or the shard been frozen, since then.
@@ -86,12 +86,12 @@ func (a Arrears) SweptIn(partition string) wire.Deadline {
 
 // Arrears is for an export, which cannot have keys deleted as it goes. It includes the entries that are not applied.
 func (s *Shard) Arrears() Arrears {
-	if !s.usable() || s.overlay.meta.origin.Frozen {
+	if !s.usable() || s.overlay.Meta.Origin.Frozen {
 		return Arrears{}
 	}
 	overdue, first := max(s.timing.due-overdueAfter, nothingDue), s.expiries.first
 	if w := s.expiries.sweep; w != nil {
-		if first = w.cursor.at.Earlier(w.rewind); w.running > 0 {
+		if first = w.cursor.At.Earlier(w.rewind); w.running > 0 {
 			first = first.Earlier(w.gathered)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn/plain"
 )
 
@@ -32,7 +33,7 @@ func withDeadlines(t *testing.T, keys int, lasting func(i int) bool) *replica {
 // leftAfter lets the shard's time go on, and returns the keys that are left then.
 func (r *replica) leftAfter(d time.Duration) plain.Partition {
 	r.wait(d)
-	r.commitRecords(&Swept{nothingDue})
+	r.commitRecords(&record.Swept{Before: nothingDue})
 	r.expiries.sweep = &sweep{running: 1}
 	left := r.keys()
 	maps.DeleteFunc(left, func(_ string, v wire.Value) bool { return v.Deadline.Before(r.wallDeadline()) })
@@ -70,7 +71,7 @@ func TestNoRangeShowsAnOverdueKey(t *testing.T) {
 				if _, reason := wire.Peek(got); reason == wire.ReasonHeld {
 					got = r.beside(queued(read))
 				}
-				if want := left.Read(read, r.applied.version); !bytes.Equal(got, want) {
+				if want := left.Read(read, r.applied.Version); !bytes.Equal(got, want) {
 					t.Fatalf("%+v got %d bytes, and the model %d, or they differ", ops, len(got), len(want))
 				}
 			}
@@ -94,8 +95,8 @@ func TestAScanDeletesOnlyTheKeysInItsWay(t *testing.T) {
 func TestARememberedGuardFailsOnceAKeyIsOverdue(t *testing.T) {
 	r := withDeadlines(t, 2*leastWatchedKeys, func(i int) bool { return i != 150 })
 	guard := r.guardOf(nil, nil)
-	if o := r.outcome(guardedRead(guard)); o.Status != wire.Applied || r.digests.count != 1 {
-		t.Fatalf("the guard gets %+v, and %d are remembered", o, r.digests.count)
+	if o := r.outcome(guardedRead(guard)); o.Status != wire.Applied || r.digests.Count != 1 {
+		t.Fatalf("the guard gets %+v, and %d are remembered", o, r.digests.Count)
 	}
 	left := r.leftAfter(2 * time.Second)
 	if o := r.outcome(guardedRead(guard)); o.Reason != wire.ReasonHeld {
@@ -130,7 +131,7 @@ func TestNoWriteWaitsForAScanThatClearsItsRange(t *testing.T) {
 	for len(replies) < 2 {
 		step(r.awaitWarmed()...)
 	}
-	if left := r.keys(); len(left) != 1 || !bytes.Equal(replies[1], left.Read(read, r.applied.version)) {
+	if left := r.keys(); len(left) != 1 || !bytes.Equal(replies[1], left.Read(read, r.applied.Version)) {
 		t.Errorf("%d keys are left, and the count's reply is %q", len(left), replies[1])
 	}
 }
@@ -159,7 +160,7 @@ func TestAGetWaitsForALatchOnItsOverdueKey(t *testing.T) {
 			r.commitPayload(payload)
 		}
 	}
-	if want := (plain.Partition{}).Read(get, r.applied.version); !bytes.Equal(reply, want) {
+	if want := (plain.Partition{}).Read(get, r.applied.Version); !bytes.Equal(reply, want) {
 		t.Errorf("the reply is %q, want %q", reply, want)
 	}
 }

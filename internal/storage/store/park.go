@@ -7,6 +7,8 @@ import (
 	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/store/rows"
 )
 
@@ -33,17 +35,17 @@ func (s *Shard) HasParked(partition fair.Key) bool { return s.parkedBy[partition
 // validFetch returns what was read for a call, unless memory has since let go of changes that the read may lack.
 func (s *Shard) validFetch(call *Call) *fetch {
 	f := call.fetch
-	if f == nil || f.db != s.database() || s.hasLapsed(f) {
+	if f == nil || f.db != s.Database() || s.hasLapsed(f) {
 		return nil
 	}
-	if e := f.expiring; e != nil && e.void.through(f.partition) != s.applied.voidIDs().through(f.partition) {
+	if e := f.expiring; e != nil && e.Void.Through(f.partition) != s.applied.VoidIDs().Through(f.partition) {
 		return nil
 	}
 	return f
 }
 
 func (s *Shard) hasLapsed(f *fetch) bool {
-	return f != nil && f.db == s.database() && f.base < s.released
+	return f != nil && f.db == s.Database() && f.base < s.released
 }
 
 // park lists all that the call may need and memory lacks, so that one trip to
@@ -55,7 +57,7 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 		}
 	}
 	if v.fetch == nil {
-		v.fetch = newFetch(s.database(), s.flushed)
+		v.fetch = newFetch(s.Database(), s.flushed)
 	}
 	f := v.fetch
 	f.ownsRequest = call.fetch != nil
@@ -69,7 +71,7 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 	if b := call.batch(); r.Kind != wire.KindRead && !call.isInternal() || b != nil && b.ofID {
 		v.wantID(r)
 	} else if r.Kind != wire.KindRead && call.isErrand() && call.turn.Errand.Verb == cross.Prepare {
-		v.wantID(&request{Request: traceOf(r.Partition, call.turn.Errand.Label)})
+		v.wantID(&request{Request: record.TraceOf(r.Partition, call.turn.Errand.Label)})
 	}
 	v.guesses = f.pagesToGuess()
 	for i := range r.ops {
@@ -113,25 +115,25 @@ func (f *fetch) readAgain(row *fetchedRow) {
 
 func (v *view) wantID(r *request) {
 	space, id := r.id()
-	if m := &v.shard.overlay.meta; space == spaceNamed && !r.Kind.EditsID() {
+	if m := &v.shard.overlay.Meta; space == record.SpaceNamed && !r.Kind.EditsID() {
 		for _, name := range r.markNames(m) {
 			v.want(space, name, true)
 		}
 		if call := r.asCall(); call.ReliesOnGuests() {
-			v.want(space, homeTraceName(r.Partition, r.Name), true)
+			v.want(space, record.HomeTraceName(r.Partition, r.Name), true)
 		}
 	}
 	v.wantStandIn(r)
 	if verdict, err := v.verdict(space, id); !errors.Is(err, errCold) {
-		if r.mayBeUndone(&v.shard.overlay.meta, verdict) {
-			v.want(spaceNamed, tombstoneName(r.Partition, id), true)
+		if r.mayBeUndone(&v.shard.overlay.Meta, verdict) {
+			v.want(record.SpaceNamed, record.TombstoneName(r.Partition, id), true)
 		}
 		return
 	}
-	if space == spaceNamed {
+	if space == record.SpaceNamed {
 		v.want(space, id, true)
 	} else {
-		v.fetch.expiring = &expiringID{id: r.Expiring, void: v.shard.applied.voidIDs()}
+		v.fetch.expiring = &engine.ExpiringID{ID: r.Expiring, Void: v.shard.applied.VoidIDs()}
 	}
 }
 
@@ -186,7 +188,7 @@ func (v *view) wantPage(op *wire.Op) {
 func (v *view) want(space rows.Space, name []byte, content bool) {
 	k, f := v.partition.Key(space, name), v.fetch
 	var value wire.Value
-	if (v.uncommitted && v.shard.overlay.get(&k) != nil) || v.shard.rows.Get(&k, false, &value) || f.row(&k, content) != nil {
+	if (v.uncommitted && v.shard.overlay.Get(&k) != nil) || v.shard.rows.Get(&k, false, &value) || f.row(&k, content) != nil {
 		return
 	}
 	k.Partition, k.Name = f.partition, f.keep(name)
@@ -198,18 +200,18 @@ func (s *Shard) dispatchParked() {
 	if len(s.parking) == 0 {
 		return
 	}
-	d := s.database()
+	d := s.Database()
 	size := min(max(len(s.parking)/groupsInBatch, leastGroup), largestGroup)
 	for group := range slices.Chunk(slices.Clone(s.parking), size) {
-		if !d.enter() {
+		if !d.Enter() {
 			s.handBack(group, false)
 			continue
 		}
-		d.start(Fetches, func() {
-			defer d.leave()
+		d.Start(engine.Fetches, func() {
+			defer d.Leave()
 			err := fetchAll(d, group)
 			if err != nil {
-				d.fail(err)
+				d.Fail(err)
 			}
 			s.handBack(group, err == nil)
 		})
@@ -230,7 +232,7 @@ func (s *Shard) handBack(calls []Call, fetched bool) {
 	s.warmed.groups = append(s.warmed.groups, calls)
 	s.warmed.Unlock()
 	if first {
-		s.wake()
+		s.Wake()
 	}
 }
 
@@ -249,7 +251,7 @@ func (s *Shard) Warmed() []Call {
 		if s.parkedBy[f.key]--; s.parkedBy[f.key] == 0 {
 			delete(s.parkedBy, f.key)
 		}
-		if f.db != s.database() {
+		if f.db != s.Database() {
 			continue
 		}
 		if s.pins[f.base]--; s.pins[f.base] == 0 {
@@ -263,7 +265,7 @@ func (s *Shard) Warmed() []Call {
 	}
 	if len(calls) > 0 && s.usable() {
 		if s.keepToBudget(); s.releasable() {
-			s.wake()
+			s.Wake()
 		}
 	}
 	return s.takeErrands(s.takeSweeps(calls))
@@ -274,12 +276,12 @@ func (s *Shard) cache(f *fetch) {
 	for i := range f.rows {
 		row := &f.rows[i]
 		// An unseen ID is about to be recorded, and a huge value would push out too much.
-		unseen := row.key.Space == spaceNamed && row.value.Kind == wire.Missing
-		if !row.partial && !unseen && int64(len(row.value.Bytes)) < s.env.memory.limit/16 {
-			s.rows.Fill(&row.key, &row.value, s.env.memory.short())
+		unseen := row.key.Space == record.SpaceNamed && row.value.Kind == wire.Missing
+		if !row.partial && !unseen && int64(len(row.value.Bytes)) < s.env.Memory.Limit/16 {
+			s.rows.Fill(&row.key, &row.value, s.env.Memory.Short())
 		}
 	}
 	if e := f.expiring; e != nil {
-		s.ids.Learn(e.emptyFrom, e.emptyUntil, s.clock)
+		s.ids.Learn(e.EmptyFrom, e.EmptyUntil, s.clock)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/storage/store/record"
 )
 
 func TestPartitionsAreFoundInEntriesAndOnDisk(t *testing.T) {
@@ -13,7 +15,7 @@ func TestPartitionsAreFoundInEntriesAndOnDisk(t *testing.T) {
 		request := commitAt(r.clock.Wall, uint64(i+1), add("gold", 1), add("silver", 1))
 		request.Partition = []byte(partition)
 		r.outcome(request)
-		if got := PartitionsIn(r.log[len(r.log)-1].Payload); len(got) != 1 || string(got[0]) != partition {
+		if got := record.PartitionsIn(r.log[len(r.log)-1].Payload); len(got) != 1 || string(got[0]) != partition {
 			t.Errorf("a commit in %q has the partitions %q", partition, got)
 		}
 	}

@@ -15,7 +15,9 @@ import (
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 )
 
 var seeds = flag.Int("seeds", 8, "how many seeds the property test tries")
@@ -29,7 +31,7 @@ func TestAgainstModel(t *testing.T) {
 	for seed := range testsize.Of(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			e := newEnv(t, vfs.NewMem(), MinMemory)
+			e := newEnv(t, vfs.NewMem(), engine.MinMemory)
 			c := newChainTest(t, e, seed)
 			for range 2500 {
 				c.step()
@@ -121,7 +123,7 @@ func (c *chainTest) advance(r *replica, seq int) {
 				return true
 			}
 			c.finishLongReads()
-			r.wake()
+			r.Wake()
 			return false
 		})
 		c.deferred += r.latches.deferred
@@ -154,7 +156,7 @@ func (c *chainTest) resume(r *replica) {
 // holdsMemory reports whether parked calls may be waiting for memory that only the run of a held one frees.
 func (c *chainTest) holdsMemory() bool {
 	c.collectAll()
-	return len(c.held[c.head])+len(c.held[c.follower]) > 0 && c.head.env.ledger.Reads.Reserved() > 0
+	return len(c.held[c.head])+len(c.held[c.follower]) > 0 && c.head.env.Ledger.Reads.Reserved() > 0
 }
 
 // finishLongReads is for what would wait for them. It runs no write, since the head may lack entries.
@@ -307,7 +309,7 @@ func (c *chainTest) changeHead() {
 }
 
 func (c *chainTest) compare() {
-	c.append(must(c.head.ExecuteRecord(new(ComputeChecksum), c.now())).Entry, c.states[len(c.log)], nil)
+	c.append(must(c.head.ExecuteRecord(new(record.ComputeChecksum), c.now())).Entry, c.states[len(c.log)], nil)
 	c.committed = len(c.log)
 	c.advance(c.head, c.committed)
 	c.advance(c.follower, c.committed)

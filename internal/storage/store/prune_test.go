@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 func TestALongIndexLosesItsOrphansAfterARestartAndItsOtherKeysExpire(t *testing.T) {
 	t.Parallel()
-	const keys = 10 * prunePage
+	const keys = 10 * engine.PrunePage
 	r := expiringReplica(t)
 	// Each key has two items.
 	for _, lifetime := range []time.Duration{2 * time.Hour, time.Hour} {
@@ -28,7 +29,7 @@ func TestALongIndexLosesItsOrphansAfterARestartAndItsOtherKeysExpire(t *testing.
 	r.write(putFor("gone/0", time.Hour))
 	r.env.SetFull(false)
 	// On a slow machine each page is a step, after which the pass takes its longest rest.
-	const rests = 4 * keys / prunePage * restsPerPruneStep * 10 * pruneStep
+	const rests = 4 * keys / engine.PrunePage * engine.RestsPerPruneStep * 10 * engine.PruneStep
 	for deadline := time.Now().Add(patience + rests); len(r.indexedDeadlines()) != 2*keys; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("the index has %d items", len(r.indexedDeadlines()))

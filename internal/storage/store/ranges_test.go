@@ -11,12 +11,13 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/store/rows"
 )
 
 // assignTo gives the partition "p" to a shard. The tests' own is 0.
-func assignTo(shard cluster.ShardID, after wire.Version) *Assign {
-	return &Assign{HashRange: cluster.HashOf("p").Alone(), Shard: shard, After: after}
+func assignTo(shard cluster.ShardID, after wire.Version) *record.Assign {
+	return &record.Assign{HashRange: cluster.HashOf("p").Alone(), Shard: shard, After: after}
 }
 
 func TestAFormerOwnerAnswersNothingButMoved(t *testing.T) {
@@ -88,7 +89,7 @@ func TestRangesStayDuringARestore(t *testing.T) {
 	}
 	e.AwaitRestore(true)
 	refused(r.now(), restriction(cluster.AwaitsRestore))
-	r.commitRecords(new(BeginRestore))
+	r.commitRecords(new(record.BeginRestore))
 	refused(r.now(), restriction(cluster.Restoring))
 }
 
@@ -114,7 +115,7 @@ func TestALoadedRowOutlivesEarlierErasuresAndNoLaterOne(t *testing.T) {
 				t.Errorf("%s, %s: the key is %+v, and a scan finds %q", name, when, got, r.scan(wire.Op{Code: wire.OpScan}))
 			}
 		}
-		partition, erase := rows.NewPartition([]byte("p")), &Effects{Partition: []byte("p"), Prefixes: [][]byte{nil}}
+		partition, erase := rows.NewPartition([]byte("p")), &record.Effects{Partition: []byte("p"), Prefixes: [][]byte{nil}}
 		r.commitRecords(assignTo(0, 50))
 		for version := range wire.Version(3) {
 			r.commitRecords(erase)
@@ -122,7 +123,7 @@ func TestALoadedRowOutlivesEarlierErasuresAndNoLaterOne(t *testing.T) {
 			expect("erased", wire.Value{})
 			value := wire.Value{Kind: wire.Counter, Version: 5 + version, Counter: 100}
 			r.commitRecords(assignTo(0, 0))
-			r.rows.Load(new(partition.Key(rows.Data, []byte("k"))), &value, r.applied.version)
+			r.rows.Load(new(partition.Key(rows.Data, []byte("k"))), &value, r.applied.Version)
 			expect("loaded", value, "k")
 			between(r)
 			expect("later", value, "k")

@@ -7,6 +7,7 @@ import (
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func TestARetryNeverGetsTheOutcomeOfALaterCall(t *testing.T) {
@@ -31,8 +32,8 @@ func TestAMarkThatIsImportedWithoutItsIDBarsNoNewCall(t *testing.T) {
 	from, r := expiringReplica(t), expiringReplica(t)
 	from.outcome(namedAt(from, 24*time.Hour))
 	r.outcome(namedAt(r, 10*time.Second))
-	check(t, eachRow(encodeCapture(t, from.Capture()), func(row *Row) {
-		if row.Kind == NamedIDRow {
+	check(t, record.EachRow(encodeCapture(t, from.Capture()), func(row *record.Row) {
+		if row.Kind == record.NamedIDRow {
 			r.beside(&wire.Request{Kind: wire.KindAdoptID, Partition: row.Partition, Name: row.Name, Verdict: &row.Value})
 		}
 	}))
@@ -53,7 +54,7 @@ func TestADeletedKeyLeavesTheIndexOfDeadlines(t *testing.T) {
 	r.flush()
 	var broken error
 	if items := r.indexedDeadlines(); len(items) > 0 {
-		broken = fmt.Errorf("the index has %q", items[0].row)
+		broken = fmt.Errorf("the index has %q", items[0].Row)
 	}
 	check(t, broken)
 }

@@ -15,10 +15,11 @@ import (
 	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/feed"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func sortedRows(t *testing.T, r *replica) (all []string) {
-	check(t, eachRow(encodeCapture(t, r.Capture()), func(row *Row) { all = append(all, string(row.Append(nil))) }))
+	check(t, record.EachRow(encodeCapture(t, r.Capture()), func(row *record.Row) { all = append(all, string(row.Append(nil))) }))
 	slices.Sort(all)
 	return all
 }
@@ -40,7 +41,7 @@ func TestABackupAndItsFeedGiveTheSameRowsAndVersions(t *testing.T) {
 			base := old.Capture()
 			place := changes.Place{HashRange: cluster.AllHashes, Version: base.Version}
 			r := openReplica(t, newEnv(t, vfs.NewMem(), 32<<20), "new")
-			r.commitRecords(&BeginRestore{Backup: "b", Version: 1 << 50}, &LoadRows{Backup: "b", Rows: encodeCapture(t, base)})
+			r.commitRecords(&record.BeginRestore{Backup: "b", Version: 1 << 50}, &record.LoadRows{Backup: "b", Rows: encodeCapture(t, base)})
 			var reader feed.Reader
 			for range 150 {
 				for range random.IntN(5) {
@@ -48,7 +49,7 @@ func TestABackupAndItsFeedGiveTheSameRowsAndVersions(t *testing.T) {
 				}
 				page := must(old.ReadFeed(&reader, &changes.Question{Raw: true}, place, feed.Budget{Bytes: 4 << 20, Grow: func(int) error { return nil }}))
 				at := r.Origin().Replayed
-				step := must(DecodeStep(EncodeStep(&Replay{Backup: "b", At: at, Next: ReplayPoint{Count: at.Count + 1}, Records: bytes.Clone(page.Records)}, startClock.Wall)))
+				step := must(record.DecodeStep(record.EncodeStep(&record.Replay{Backup: "b", At: at, Next: record.ReplayPoint{Count: at.Count + 1}, Records: bytes.Clone(page.Records)}, startClock.Wall)))
 				place = page.Next[0]
 				switch r.commitRecords(step, step); random.IntN(20) {
 				case 0:
@@ -57,11 +58,11 @@ func TestABackupAndItsFeedGiveTheSameRowsAndVersions(t *testing.T) {
 					r.flush()
 				}
 			}
-			r.commitRecords(&FinishReplay{"b", r.Origin().Replayed.ReplayPoint})
+			r.commitRecords(&record.FinishReplay{Backup: "b", At: r.Origin().Replayed.ReplayPoint})
 			// Reads come first, since a capture flushes what memory has.
 			want := sortedRows(t, old)
-			check(t, eachRow([]byte(strings.Join(want, "")), func(row *Row) {
-				for key := 0; row.Kind == KeyRow && key < 60; key += 7 {
+			check(t, record.EachRow([]byte(strings.Join(want, "")), func(row *record.Row) {
+				for key := 0; row.Kind == record.KeyRow && key < 60; key += 7 {
 					get := readOf(wire.Op{Code: wire.OpGet, Key: fmt.Append(nil, "k", (key+len(row.Name)+int(row.Value.Version))%60)})
 					if get.Partition = row.Partition; !bytes.Equal(valuesIn(r.call(get)), valuesIn(old.call(get))) {
 						t.Fatalf("a get in %q differs", row.Partition)
@@ -80,30 +81,30 @@ func TestABackupAndItsFeedGiveTheSameRowsAndVersions(t *testing.T) {
 
 func TestAStandbysPhaseOnlyRisesAndShutsOutEarlierOnes(t *testing.T) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "s")
-	first, second := ReplayPoint{From: 5, To: 5}, ReplayPoint{From: 9, To: 9}
-	take := func(stage Stage, want Replayed, steps ...Record) {
+	first, second := record.ReplayPoint{From: 5, To: 5}, record.ReplayPoint{From: 9, To: 9}
+	take := func(stage record.Stage, want record.Replayed, steps ...record.Record) {
 		t.Helper()
 		r.commitRecords(steps...)
 		if r.chill(); r.Origin().Stage != stage || r.Origin().Replayed != want {
 			t.Fatalf("the origin is %+v; want stage %d and %+v", r.Origin(), stage, want)
 		}
 	}
-	take(Restoring, Replayed{}, &BeginRestore{Backup: "b"}, &FinishReplay{Backup: "b"}, &Replay{Backup: "b", Next: first, Rows: 1}, &Replay{Backup: "other", Next: first})
-	take(Restoring, Replayed{first, Promoting}, &Replay{Backup: "b", Next: first}, &StopReplay{"b", Promoting}, &Replay{Backup: "b", At: Replayed{first, 0}, Next: second})
-	take(Restoring, Replayed{first, Ending}, &StopReplay{"b", Ending}, &StopReplay{"b", Promoting}, &FinishReplay{"b", second})
-	take(Restoring, Replayed{first, Ending}, &Replay{Backup: "b", At: Replayed{first, Promoting}, Next: second})
-	take(Restored, Replayed{second, Ending}, &Replay{Backup: "b", At: Replayed{first, Ending}, Next: second}, &FinishReplay{"b", second})
+	take(record.Restoring, record.Replayed{}, &record.BeginRestore{Backup: "b"}, &record.FinishReplay{Backup: "b"}, &record.Replay{Backup: "b", Next: first, Rows: 1}, &record.Replay{Backup: "other", Next: first})
+	take(record.Restoring, record.Replayed{ReplayPoint: first, Phase: record.Promoting}, &record.Replay{Backup: "b", Next: first}, &record.StopReplay{Backup: "b", Phase: record.Promoting}, &record.Replay{Backup: "b", At: record.Replayed{ReplayPoint: first, Phase: 0}, Next: second})
+	take(record.Restoring, record.Replayed{ReplayPoint: first, Phase: record.Ending}, &record.StopReplay{Backup: "b", Phase: record.Ending}, &record.StopReplay{Backup: "b", Phase: record.Promoting}, &record.FinishReplay{Backup: "b", At: second})
+	take(record.Restoring, record.Replayed{ReplayPoint: first, Phase: record.Ending}, &record.Replay{Backup: "b", At: record.Replayed{ReplayPoint: first, Phase: record.Promoting}, Next: second})
+	take(record.Restored, record.Replayed{ReplayPoint: second, Phase: record.Ending}, &record.Replay{Backup: "b", At: record.Replayed{ReplayPoint: first, Phase: record.Ending}, Next: second}, &record.FinishReplay{Backup: "b", At: second})
 }
 
 func TestAReplayStaysALeapAboveItsSource(t *testing.T) {
 	old, r := feedReplica(t), openReplica(t, newEnv(t, vfs.NewMem(), 32<<20), "new")
-	r.commitRecords(&BeginRestore{Backup: "b", Version: wire.Version(cluster.Leap(uint64(old.applied.version), 0))})
-	place := changes.Place{HashRange: cluster.AllHashes, Version: old.applied.version}
-	old.commitRecords(&newIssuer{version: 1 << 59})
+	r.commitRecords(&record.BeginRestore{Backup: "b", Version: wire.Version(cluster.Leap(uint64(old.applied.Version), 0))})
+	place := changes.Place{HashRange: cluster.AllHashes, Version: old.applied.Version}
+	old.commitRecords(&record.SetIssuer{Version: 1 << 59})
 	archived := old.write(add("gold", 1)).Version
 	page := must(old.ReadFeed(new(feed.Reader), &changes.Question{Raw: true}, place, feed.Budget{Bytes: 1 << 20}))
-	step := must(DecodeStep(EncodeStep(&Replay{Backup: "b", Next: ReplayPoint{Count: 1}, Records: page.Records}, startClock.Wall)))
-	r.commitRecords(step, step, &FinishReplay{"b", ReplayPoint{Count: 1}})
+	step := must(record.DecodeStep(record.EncodeStep(&record.Replay{Backup: "b", Next: record.ReplayPoint{Count: 1}, Records: page.Records}, startClock.Wall)))
+	r.commitRecords(step, step, &record.FinishReplay{Backup: "b", At: record.ReplayPoint{Count: 1}})
 	if ahead := r.write(add("gold", 1)).Version - archived; ahead < 1<<56 || ahead > 1<<58 {
 		t.Errorf("the first write is %d above the last that was replayed", ahead)
 	}

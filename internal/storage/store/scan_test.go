@@ -19,7 +19,8 @@ import (
 func queueKey(n int) []byte { return fmt.Appendf(nil, "q/%08d", n) }
 
 func pushOp(n int) wire.Op { return wire.Op{Code: wire.OpPut, Key: queueKey(n), Value: []byte("job")} }
-func popOp(n int) wire.Op  { return wire.Op{Code: wire.OpDelete, Key: queueKey(n)} }
+
+func popOp(n int) wire.Op { return wire.Op{Code: wire.OpDelete, Key: queueKey(n)} }
 
 func playerPrefix(n int) []byte { return fmt.Appendf(nil, "player/%07d/", n) }
 
@@ -137,7 +138,7 @@ func (r *replica) scanWork(op wire.Op) (w scanWork) {
 			w.deadNames++
 		}
 	}
-	w.ranges = deletedRanges(r.t, r.env.fs, r.database().dir)
+	w.ranges = deletedRanges(r.t, r.env.FS, r.Database().Dir)
 	return w
 }
 

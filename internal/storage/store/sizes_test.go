@@ -9,6 +9,7 @@ import (
 
 	"example.com/catena/internal/admin/partitions"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 func TestPartitionsAreWeighed(t *testing.T) {
@@ -59,9 +60,9 @@ func TestPartitionsAreWeighed(t *testing.T) {
 	}
 
 	// These have more rows than are counted, and the overwritten saves must not count.
-	fill("a", 2*walkRows, 100)
+	fill("a", 2*engine.WalkRows, 100)
 	for range 2 {
-		fill("many saves", 2*partitionRows, 5000)
+		fill("many saves", 2*engine.PartitionRows, 5000)
 		r.flush()
 	}
 	for n := range 500 {

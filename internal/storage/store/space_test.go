@@ -22,6 +22,7 @@ import (
 	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/space"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 func TestAShortageTurnsAwayOnlyNewWritesThatGrow(t *testing.T) {
@@ -75,20 +76,20 @@ func TestAFlushWaitsForSpace(t *testing.T) {
 		return nil
 	}))
 	r := openReplica(t, newEnv(t, fs, 8<<20), "shard")
-	for range minTimelyFile {
+	for range engine.MinTimelyFile {
 		r.write(add("n", 1))
 	}
-	empty := r.env.sizeOf(r.dir)
+	empty := r.env.SizeOf(r.dir)
 	full.Store(true)
 	r.flushNow()
-	for deadline := time.Now().Add(patience); failures.Load() == 0 || r.env.sizeOf(r.dir) != empty; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(patience); failures.Load() == 0 || r.env.SizeOf(r.dir) != empty; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the flush did not fail, or kept its files")
 		}
 	}
 	full.Store(false)
 	r.chill()
-	if o := r.outcome(commitAt(r.clock.Wall, 5, add("n", 1))); !o.Replay || r.get("n").Counter != minTimelyFile {
+	if o := r.outcome(commitAt(r.clock.Wall, 5, add("n", 1))); !o.Replay || r.get("n").Counter != engine.MinTimelyFile {
 		t.Fatalf("the counter is %d, and an old ID gives %+v", r.get("n").Counter, o)
 	}
 }
@@ -123,7 +124,7 @@ func TestADeleteIsFlushedAlthoughOthersHaveTakenTheSpaceForTheRowsBeforeIt(t *te
 			dir := t.TempDir()
 			disk := &sized.Disk{FS: vfs.Default, Dir: dir, Limits: func() (int64, int64) { return size, taken.Load() }}
 			ctx, stop := context.WithCancel(t.Context())
-			account := space.New(ctx, space.Options{FS: disk, Dir: dir, IsTable: IsTable, IsFlush: IsFlush, Logger: slog.New(slog.DiscardHandler)})
+			account := space.New(ctx, space.Options{FS: disk, Dir: dir, IsTable: engine.IsTable, IsFlush: engine.IsFlush, Logger: slog.New(slog.DiscardHandler)})
 			env := newEnv(t, account.Files(), 128<<20)
 			r := openReplica(t, env, filepath.Join(dir, "shard"))
 			defer account.Wait()
@@ -150,7 +151,7 @@ func TestADeleteIsFlushedAlthoughOthersHaveTakenTheSpaceForTheRowsBeforeIt(t *te
 			r.flushNow()
 			r.write(wire.Op{Code: wire.OpDeletePrefix, Key: []byte(deleted)})
 			r.Flush()
-			eventually("the delete has freed its space", func() bool { return r.Durable() == r.Applied() && env.sizeOf(r.dir) < 11*save })
+			eventually("the delete has freed its space", func() bool { return r.Durable() == r.Applied() && env.SizeOf(r.dir) < 11*save })
 		})
 	}
 }
@@ -180,7 +181,7 @@ func TestDeletingHalfOfTheRowsFreesSpaceAlthoughOthersHaveTakenAllOfIt(t *testin
 	dir := t.TempDir()
 	disk := &sized.Disk{FS: vfs.Default, Dir: dir, Limits: func() (int64, int64) { return size, taken.Load() }}
 	ctx, stop := context.WithCancel(t.Context())
-	account := space.New(ctx, space.Options{FS: disk, Dir: dir, IsTable: IsTable, IsFlush: IsFlush, Logger: slog.New(slog.DiscardHandler)})
+	account := space.New(ctx, space.Options{FS: disk, Dir: dir, IsTable: engine.IsTable, IsFlush: engine.IsFlush, Logger: slog.New(slog.DiscardHandler)})
 	env := newEnv(t, account.Files(), 128<<20)
 	r := openReplica(t, env, filepath.Join(dir, "shard"))
 	defer account.Wait()
@@ -197,7 +198,7 @@ func TestDeletingHalfOfTheRowsFreesSpaceAlthoughOthersHaveTakenAllOfIt(t *testin
 	broken := errors.New("the tables are as large as before")
 	// A full disk is surveyed every 2.5 s.
 	for end := time.Now().Add(10 * time.Second); broken != nil && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-		if r.Poll(); env.sizeOf(r.dir) < rows*rowSize*3/4 {
+		if r.Poll(); env.SizeOf(r.dir) < rows*rowSize*3/4 {
 			broken = nil
 		}
 	}
@@ -207,7 +208,7 @@ func TestDeletingHalfOfTheRowsFreesSpaceAlthoughOthersHaveTakenAllOfIt(t *testin
 func TestAShardWhoseFlushFindsNoSpaceStillGivesASnapshot(t *testing.T) {
 	var full atomic.Bool
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if full.Load() && op.Kind == errorfs.OpFileWriteAt && IsFlush(op.Path) {
+		if full.Load() && op.Kind == errorfs.OpFileWriteAt && engine.IsFlush(op.Path) {
 			return syscall.ENOSPC
 		}
 		return nil

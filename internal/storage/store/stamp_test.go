@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func (r *replica) answersWith(want wire.Status, what string, request *wire.Request) {
@@ -43,21 +44,21 @@ func TestARetryThatOutlastsItsMarkGetsNoLaterOutcome(t *testing.T) {
 func TestACallThatIsReplayedInAFreezeNeverRuns(t *testing.T) {
 	r := expiringReplica(t)
 	r.outcome(namedAt(r, time.Minute))
-	r.commitRecords(&Switch{Kind: Freeze})
+	r.commitRecords(&record.Switch{Kind: record.Freeze})
 	r.wait(2 * time.Minute)
 	c, repeat := r.Capture(), namedAt(r, time.Minute)
 	rows := encodeCapture(t, c)
-	backup := []Record{c.BeginRestore(), &LoadRows{Rows: rows}, new(FinishRestore)}
+	backup := []record.Record{c.BeginRestore(), &record.LoadRows{Rows: rows}, new(record.FinishRestore)}
 	r.answersWith(wire.Applied|wire.ReplayBit, "a repeat past the deadline", repeat)
 	r.wait(time.Second)
 	restored := expiringReplica(t)
 	restored.clock = r.clock
 	restored.commitRecords(backup...)
-	r.commitRecords(&Switch{Kind: Thaw, After: 1})
+	r.commitRecords(&record.Switch{Kind: record.Thaw, After: 1})
 	imported := expiringReplica(t)
 	imported.clock = r.clock
-	check(t, eachRow(rows, func(row *Row) {
-		if row.Kind == NamedIDRow {
+	check(t, record.EachRow(rows, func(row *record.Row) {
+		if row.Kind == record.NamedIDRow {
 			imported.beside(&wire.Request{Kind: wire.KindAdoptID, Partition: row.Partition, Name: row.Name, Verdict: &row.Value})
 		}
 	}))

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func (r *replica) answersWarmAndCold(request *wire.Request, status wire.Status) {
@@ -23,8 +24,8 @@ func TestAStandInBarsOnlyAnIDWithoutAVerdict(t *testing.T) {
 	r, a, b := withFiveGold(t)
 	known, copied := commitAt(r.clock.Wall, 100, add("gems", 1)), commitAt(r.clock.Wall, 101, add("gold", 100))
 	r.outcome(known)
-	a.undo(StandIn(known.Partition, known.Expiring[:], nil, r.clock.Window))
-	b.undo(StandIn(copied.Partition, copied.Expiring[:], nil, r.clock.Window))
+	a.undo(record.StandIn(known.Partition, known.Expiring[:], nil, r.clock.Window))
+	b.undo(record.StandIn(copied.Partition, copied.Expiring[:], nil, r.clock.Window))
 	r.answersWarmAndCold(copied, wire.TooOld)
 	r.answersWarmAndCold(&wire.Request{Kind: wire.KindResolve, Partition: copied.Partition, Expiring: copied.Expiring}, wire.TooOld)
 	r.answersWarmAndCold(known, wire.Applied)
@@ -37,7 +38,7 @@ func TestAStandInBarsOnlyAnIDWithoutAVerdict(t *testing.T) {
 func TestAnIDDoesNotOutlastItsStandIn(t *testing.T) {
 	r, a, _ := withFiveGold(t)
 	copied := commitAt(r.clock.Wall, 100, add("gold", 100))
-	row := StandIn(copied.Partition, copied.Expiring[:], nil, r.clock.Window)
+	row := record.StandIn(copied.Partition, copied.Expiring[:], nil, r.clock.Window)
 	a.undo(row)
 	// As after a restore into a cluster with a longer window.
 	r.clock.Window, r.clock.Wall = 1000*time.Hour, time.UnixMilli(int64(row.Value.Deadline)).Add(time.Minute)
@@ -49,7 +50,7 @@ func TestAnIDDoesNotOutlastItsStandIn(t *testing.T) {
 func TestAStandInBarsAnIDFromFarAhead(t *testing.T) {
 	r, a, _ := withFiveGold(t)
 	ahead := commitAt(r.clock.Wall.Add(5*time.Minute), 100, add("gold", 100))
-	row := StandIn(ahead.Partition, ahead.Expiring[:], nil, r.clock.Window)
+	row := record.StandIn(ahead.Partition, ahead.Expiring[:], nil, r.clock.Window)
 	a.undo(row)
 	r.clock.Wall = r.clock.Wall.Add(5 * time.Minute)
 	r.chill()
@@ -58,9 +59,9 @@ func TestAStandInBarsAnIDFromFarAhead(t *testing.T) {
 	r.wantGold(5)
 
 	restored := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
-	restored.commitRecords(&BeginRestore{Backup: "b"}, &LoadRows{Backup: "b", Rows: (&Row{NamedIDRow, ahead.Partition, row.Key, row.Value}).Append(nil)})
-	if restored.applied.copied != r.applied.copied {
-		t.Errorf("after a restore, calls look for stand-ins up to %d, and not %d", restored.applied.copied, r.applied.copied)
+	restored.commitRecords(&record.BeginRestore{Backup: "b"}, &record.LoadRows{Backup: "b", Rows: (&record.Row{Kind: record.NamedIDRow, Partition: ahead.Partition, Name: row.Key, Value: row.Value}).Append(nil)})
+	if restored.applied.Copied != r.applied.Copied {
+		t.Errorf("after a restore, calls look for stand-ins up to %d, and not %d", restored.applied.Copied, r.applied.Copied)
 	}
 }
 
@@ -68,7 +69,7 @@ func TestOneStandInBarsAllIDsBeforeAnEdge(t *testing.T) {
 	r, a, _ := withFiveGold(t)
 	edge := r.clock.Wall.Add(-time.Second)
 	expired := commitAt(edge.Add(-time.Millisecond), 100, add("gold", 100))
-	a.undo(StandInBefore(expired.Partition, clockAt(edge), r.clock.Window))
+	a.undo(record.StandInBefore(expired.Partition, record.ClockAt(edge), r.clock.Window))
 	r.answersWarmAndCold(expired, wire.TooOld)
 	r.answersWarmAndCold(commitAt(edge, 101, add("gems", 1)), wire.Applied)
 	r.wantGold(5)
@@ -78,7 +79,7 @@ func TestAnUndoneIDDoesNotOutlastItsTombstoneInALongerWindow(t *testing.T) {
 	r, a, _ := withFiveGold(t)
 	undone := commitAt(r.clock.Wall, 100, add("gems", 1))
 	r.outcome(undone)
-	row := Tombstone(undone.Partition, undone.Expiring[:], r.clock.Window)
+	row := record.Tombstone(undone.Partition, undone.Expiring[:], r.clock.Window)
 	a.undo(row)
 	r.clock.Window, r.clock.Wall = 1000*time.Hour, time.UnixMilli(int64(row.Value.Deadline)).Add(time.Minute)
 	r.sweepAll()

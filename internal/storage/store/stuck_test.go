@@ -26,7 +26,7 @@ func TestNoCommandWaitsWithoutEndForAFlushThatFindsNoSpace(t *testing.T) {
 	large, small := replicas[0], replicas[1]
 	// With this, the flush holds all the memory that changes may take.
 	large.write(put("a", make([]byte, 1<<20)))
-	large.env.memory.diskLimit.Store(1)
+	large.env.Memory.DiskLimit.Store(1)
 	small.write(put("a", nil))
 	full.Store(true)
 	capture, ended := large.Capture(), make(chan error, 1)
@@ -47,11 +47,11 @@ func TestNoCommandWaitsWithoutEndForAFlushThatFindsNoSpace(t *testing.T) {
 		t.Errorf("a shard that waits for the flush's memory says %v", small.NoSpace())
 	}
 
-	large.env.memory.diskLimit.Store(0)
+	large.env.Memory.DiskLimit.Store(0)
 	full.Store(false)
 	small.checksum()
 	large.checksum()
-	if names := must(fs.List("large")); large.NoSpace() != nil || large.env.stuckFlushes.Load() != 0 || len(names) != 1 {
+	if names := must(fs.List("large")); large.NoSpace() != nil || large.env.StuckFlushes.Load() != 0 || len(names) != 1 {
 		t.Errorf("with space, the shard says %v and its folder has %v", large.NoSpace(), names)
 	}
 }

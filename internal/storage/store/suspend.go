@@ -70,7 +70,7 @@ func (s *Shard) suspend(w *scratch, call *Call, r *request, why error) error {
 		return s.park(call, r, v)
 	}
 	if v.fetch == nil {
-		v.fetch = newFetch(s.database(), s.flushed)
+		v.fetch = newFetch(s.Database(), s.flushed)
 	}
 	s.handBack([]Call{s.keep(call, r, v.fetch)}, true)
 	return nil

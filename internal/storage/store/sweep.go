@@ -3,11 +3,12 @@ package store
 import (
 	"bytes"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // The head sweeps two lists in the order of deadlines: the index on disk, and the timers of the generations in memory.
@@ -39,10 +40,10 @@ type expiries struct {
 
 type sweep struct {
 	// cursor is the first item of the index that is not dealt with, or zero.
-	cursor indexed
+	cursor engine.IndexItem
 	// rewind is the earliest deadline that has gone from memory to the index since the last page began.
 	rewind wire.Deadline
-	page   *indexPage
+	page   *engine.IndexPage
 
 	// running counts the batches that have begun. ready has the calls of those that are not parked.
 	running int
@@ -65,13 +66,6 @@ type sweep struct {
 	trimmedAt time.Duration
 }
 
-// indexPage belongs to a worker until it is done.
-type indexPage struct {
-	items []indexed
-	next  indexed
-	done  atomic.Bool
-}
-
 // sweepBatch is the Origin of a call that names keys of one partition.
 type sweepBatch struct {
 	sweep   *sweep
@@ -90,9 +84,9 @@ func (c *Call) batch() *sweepBatch {
 }
 
 // findDeadlines learns where the index of a database that has just been opened begins.
-func (s *Shard) findDeadlines(r reader) error {
-	_, first, err := readDeadlines(r, indexed{}, nothingDue, 0)
-	s.expiries.first = first.at
+func (s *Shard) findDeadlines(r engine.Reader) error {
+	_, first, err := engine.ReadDeadlines(r, engine.IndexItem{}, nothingDue, 0)
+	s.expiries.first = first.At
 	return err
 }
 
@@ -142,13 +136,13 @@ func (s *Shard) Sweeping() bool {
 		return false
 	}
 	due := s.timing.due
-	return len(w.ready) > 0 || s.mayGather(w) && (w.page != nil && w.page.done.Load() || s.rows.NextDeadline().Before(due))
+	return len(w.ready) > 0 || s.mayGather(w) && (w.page != nil && w.page.Done.Load() || s.rows.NextDeadline().Before(due))
 }
 
 // mayGather sets the sweep's pace. With one page under way at a time, a trade never waits in the chain behind more.
 // But each deadline that is written is a debt, for which the sweep goes faster. So no load makes keys faster than they go.
 func (s *Shard) mayGather(w *sweep) bool {
-	return w.running == 0 && (w.logged <= s.applied.position.Seq || s.debt(w) >= sweepPage) && s.timing.due != nothingDue
+	return w.running == 0 && (w.logged <= s.applied.Position.Seq || s.debt(w) >= sweepPage) && s.timing.due != nothingDue
 }
 
 func (s *Shard) debt(w *sweep) uint64 { return s.rows.TimersMade() - w.paid }
@@ -156,14 +150,14 @@ func (s *Shard) debt(w *sweep) uint64 { return s.rows.TimersMade() - w.paid }
 // sweep takes one step.
 func (x *execution) sweep() {
 	e, due := &x.expiries, x.timing.due
-	if w := e.sweep; w != nil && w.foreign != 0 && !slices.Equal(w.ranges, x.overlay.meta.ranges) {
+	if w := e.sweep; w != nil && w.foreign != 0 && !slices.Equal(w.ranges, x.overlay.Meta.Ranges) {
 		x.endSweep()
 	}
 	if e.sweep == nil {
 		if !e.first.Earlier(x.rows.NextDeadline()).Before(due) {
 			return
 		}
-		e.sweep = &sweep{cursor: indexed{at: e.first}, trimmedAt: x.now.Mono, paid: x.rows.TimersMade()}
+		e.sweep = &sweep{cursor: engine.IndexItem{At: e.first}, trimmedAt: x.now.Mono, paid: x.rows.TimersMade()}
 	}
 	w := e.sweep
 	if x.mayGather(w) {
@@ -171,7 +165,7 @@ func (x *execution) sweep() {
 		x.gatherDue(w)
 	}
 	if len(w.ready) > 0 {
-		used, _ := x.serve(x.scratch, w.ready, false, x.runBatch, func() bool { return len(x.payload)+x.names > fullEntry }, x.endBatch)
+		used, _ := x.serve(x.scratch, w.ready, false, x.runBatch, func() bool { return len(x.payload)+x.names > record.FullEntry }, x.endBatch)
 		if w.ready = slices.Delete(w.ready, 0, used); x.payload != nil {
 			w.logged = x.now.At.Seq
 		}
@@ -180,28 +174,28 @@ func (x *execution) sweep() {
 
 // gatherDue begins the next batches, and reads ahead.
 func (x *execution) gatherDue(w *sweep) {
-	var items []indexed
+	var items []engine.IndexItem
 	most := int(min(sweepPage+x.debt(w), mostSwept))
-	if p := w.page; p != nil && p.done.Load() {
-		items, w.cursor, w.page = p.items, p.next, nil
+	if p := w.page; p != nil && p.Done.Load() {
+		items, w.cursor, w.page = p.Items, p.Next, nil
 	}
 	if w.page == nil {
-		if w.rewind != 0 && !w.cursor.at.Before(w.rewind) {
-			w.cursor = indexed{at: w.rewind}
+		if w.rewind != 0 && !w.cursor.At.Before(w.rewind) {
+			w.cursor = engine.IndexItem{At: w.rewind}
 		}
-		if w.rewind = 0; w.cursor.at.Before(x.timing.due) {
-			w.page = x.database().readIndexPage(w.cursor, x.timing.due, most)
+		if w.rewind = 0; w.cursor.At.Before(x.timing.due) {
+			w.page = x.Database().ReadIndexPage(w.cursor, x.timing.due, most)
 		}
 	}
 	w.untrimmed = w.untrimmed || len(items) > 0 || x.rows.NextDeadline().Before(x.timing.due)
-	x.rows.TakeDue(x.timing.due, most, func(row []byte, at wire.Deadline) { items = append(items, indexed{at, row}) })
+	x.rows.TakeDue(x.timing.due, most, func(row []byte, at wire.Deadline) { items = append(items, engine.IndexItem{At: at, Row: row}) })
 	// A sweep that has caught up saves nothing for later.
 	if w.paid += min(x.debt(w), uint64(max(len(items)-sweepPage, 0))); w.page == nil && !x.rows.NextDeadline().Before(x.timing.due) {
 		w.paid = x.rows.TimersMade()
 	}
 	w.gathered = 0
 	for _, item := range items {
-		w.gathered = w.gathered.Earlier(item.at)
+		w.gathered = w.gathered.Earlier(item.At)
 	}
 	w.begin(w.batchesOf(items))
 	if len(w.kept) > 0 && x.now.Mono-w.keptAt >= retryKeptAfter {
@@ -211,37 +205,26 @@ func (x *execution) gatherDue(w *sweep) {
 	}
 }
 
-func (d *database) readIndexPage(from indexed, due wire.Deadline, most int) *indexPage {
-	p := new(indexPage)
-	d.workForOwner(Fetches, &p.done, func() error {
-		return d.backing.read(func(r reader) (err error) {
-			p.items, p.next, err = readDeadlines(r, from, due, most)
-			return err
-		})
-	})
-	return p
-}
-
 // batchesOf makes a commit of guards for the items of each partition. Those only say which rows to fetch.
-func (w *sweep) batchesOf(items []indexed) (batches []*sweepBatch) {
-	slices.SortFunc(items, func(a, b indexed) int { return bytes.Compare(a.row, b.row) })
+func (w *sweep) batchesOf(items []engine.IndexItem) (batches []*sweepBatch) {
+	slices.SortFunc(items, func(a, b engine.IndexItem) int { return bytes.Compare(a.Row, b.Row) })
 	var guards []byte
 	for len(items) > 0 {
 		b, count := &sweepBatch{sweep: w}, 0
-		partition, id, _ := items[0].names()
-		if items[0].isID() {
-			b.ofID, b.first, b.last = true, items[0].at, items[0].at
+		partition, id, _ := items[0].Names()
+		if items[0].IsID() {
+			b.ofID, b.first, b.last = true, items[0].At, items[0].At
 			b.request = (&wire.Request{Kind: wire.KindCommit, Partition: partition, Name: id}).Append(nil)
 			batches, items = append(batches, b), items[1:]
 			continue
 		}
 		for guards = guards[:0]; count < min(len(items), sweepPage); count++ {
-			own, key, _ := items[count].names()
-			if !bytes.Equal(own, partition) || items[count].isID() {
+			own, key, _ := items[count].Names()
+			if !bytes.Equal(own, partition) || items[count].IsID() {
 				break
 			}
 			guards = (&wire.Op{Code: wire.OpExists, Key: key}).Append(guards)
-			b.first, b.last = b.first.Earlier(items[count].at), max(b.last, items[count].at)
+			b.first, b.last = b.first.Earlier(items[count].At), max(b.last, items[count].At)
 		}
 		const overhead = 16
 		request := wire.Request{Kind: wire.KindCommit, Partition: partition, Name: []byte{0}, Guards: guards}
@@ -287,7 +270,7 @@ func (x *execution) endBatch(call *Call, reply []byte) {
 	case reason == wire.ReasonMoved && x.isLitter(wire.PartitionOf(b.request)):
 		w.untrimmed = true
 	case reason == wire.ReasonMoved:
-		w.foreign, w.ranges = w.foreign.Earlier(b.first), x.overlay.meta.ranges
+		w.foreign, w.ranges = w.foreign.Earlier(b.first), x.overlay.Meta.Ranges
 	default:
 		w.kept = append(w.kept, b)
 	}
@@ -296,22 +279,13 @@ func (x *execution) endBatch(call *Call, reply []byte) {
 // trimIndex logs how far the sweep has come. No batch may be running.
 func (x *execution) trimIndex(w *sweep) {
 	// Deferred changes have left the overlay, and have no timers yet. Nor have the rows of an incoming piece.
-	if !w.untrimmed || x.overlay.meta.moves.In != nil || x.now.Mono-w.trimmedAt < sweptEvery || x.latches.deferred > 0 {
+	if !w.untrimmed || x.overlay.Meta.Moves.In != nil || x.now.Mono-w.trimmedAt < sweptEvery || x.latches.deferred > 0 {
 		return
 	}
-	before := x.timing.due.Earlier(w.cursor.at).Earlier(w.rewind).Earlier(w.foreign).Earlier(x.rows.NextDeadline()).Earlier(x.overlay.firstDeadline())
+	before := x.timing.due.Earlier(w.cursor.At).Earlier(w.rewind).Earlier(w.foreign).Earlier(x.rows.NextDeadline()).Earlier(x.overlay.FirstDeadline())
 	for _, b := range w.kept {
 		before = before.Earlier(b.first)
 	}
 	w.untrimmed, w.trimmedAt = false, x.now.Mono
-	x.logAs(&Swept{before}, 0)
-}
-
-func (o *layers) firstDeadline() (first wire.Deadline) {
-	for _, l := range [...]*layer{o.older, o.newer} {
-		for i := 0; l != nil && i < len(l.changes); i++ {
-			first = first.Earlier(l.changes[i].value.Deadline)
-		}
-	}
-	return first
+	x.logAs(&record.Swept{Before: before}, 0)
 }

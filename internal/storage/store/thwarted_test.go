@@ -81,12 +81,12 @@ func (s inTurns) runAsFarAsItGoes(request *wire.Request) bool {
 func TestACallKeepsNoMemoryWhileItWaitsForALatchAndStillEnds(t *testing.T) {
 	s := inTurns{newSlowly(t), new([]Call)}
 	move, queue := s.moveIntoRanges(), s.longCommits()
-	overdraft, rest := s.env.ledger.Reads.Lease(), s.env.ledger.Reads.Lease()
+	overdraft, rest := s.env.Ledger.Reads.Lease(), s.env.Ledger.Reads.Lease()
 	defer rest.Release()
 	defer overdraft.Release()
-	rest.Set(s.env.ledger.Reads.Free())
+	rest.Set(s.env.Ledger.Reads.Free())
 	overdraft.Reserve(1 << 40)
-	for s.run(callOf(move)); s.env.ledger.Reads.Shortages() == 0; {
+	for s.run(callOf(move)); s.env.Ledger.Reads.Shortages() == 0; {
 		s.runOnly(move)
 	}
 	for _, long := range queue {
@@ -96,12 +96,12 @@ func TestACallKeepsNoMemoryWhileItWaitsForALatchAndStillEnds(t *testing.T) {
 			s.end(long)
 			return
 		}
-		shortages := s.env.ledger.Reads.Shortages()
+		shortages := s.env.Ledger.Reads.Shortages()
 		if !overdraft.Reserve(1 << 40) {
 			t.Fatal("the move waits for the latch, and has the overdraft")
 		}
 		s.end(long)
-		for s.runOnly(move); s.env.ledger.Reads.Shortages() == shortages; {
+		for s.runOnly(move); s.env.Ledger.Reads.Shortages() == shortages; {
 			s.runOnly(move)
 		}
 	}

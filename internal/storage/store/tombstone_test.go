@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -43,7 +44,7 @@ func TestAnUndoneExpiringIDNeverAnswersThatItIsApplied(t *testing.T) {
 	}
 	r.outcome(kept)
 	r.outcome(undone)
-	stone := Tombstone(undone.Partition, undone.Expiring[:], r.clock.Window)
+	stone := record.Tombstone(undone.Partition, undone.Expiring[:], r.clock.Window)
 	a.undo(stone)
 	want(undone, wire.TooOld)
 	want(kept, wire.Applied)

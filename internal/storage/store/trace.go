@@ -2,8 +2,6 @@ package store
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -12,6 +10,7 @@ import (
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -26,25 +25,6 @@ var splitByLoss = declined((&wire.Outcome{
 	Message: "another partition has its part of this ID's commit, but the home has no outcome: it was left out of an import or a copy, or lost in a recovery, after which `catena half-applied` names such commits",
 }).Append(nil))
 
-// traceVerdict is one that no call leaves. In the trace of a named ID it is followed by when its call began, and a time by which the ID ends.
-var traceVerdict = appendVerdict(nil, &wire.Request{Kind: wire.KindUpdate}, &wire.Outcome{Status: wire.TooOld})
-
-func (r *Row) isTrace() bool {
-	return r.Kind == NamedIDRow && bytes.HasPrefix(r.Value.Bytes, traceVerdict)
-}
-
-// traceOf returns a request whose ID is that of the trace. An expiring one keeps its time, and so its window.
-func traceOf(guest []byte, label cross.Label) wire.Request {
-	trace := wire.Request{Kind: wire.KindUpdate, Partition: guest}
-	if id, named := label.ID(); named {
-		trace.Name = new(sha256.Sum256(append(wire.AppendBytes([]byte("a part of"), label.Home()), id...)))[:]
-	} else {
-		copy(trace.Expiring[:], id)
-		binary.BigEndian.PutUint64(trace.Expiring[8:], xxh3.HashSeed(id, xxh3.Hash(label.Home())))
-	}
-	return trace
-}
-
 // lifeOf is for a part that its home has sent at a time. The home records the ID within seconds of that.
 func (x *execution) lifeOf(r *request, sent int64) (life cross.Life) {
 	if len(r.Name) == 0 {
@@ -58,46 +38,18 @@ func (x *execution) lifeOf(r *request, sent int64) (life cross.Life) {
 	return life
 }
 
-// lifeIn is for the hold of a named ID. One from level 1 has none, and counts as that of an undated call.
-func lifeIn(held *cross.Hold) cross.Life {
-	if held.Life.Began != 0 {
-		return held.Life
-	}
-	return cross.Life{Began: max(time.Duration(held.Age).Milliseconds(), 1)}
-}
-
 // leaveTrace goes with a settlement. The trace outlasts every call that begins before the ID's end.
 func (x *execution) leaveTrace(held *cross.Hold) {
 	if !held.Changes() {
 		return
 	}
-	switch trace := (request{Request: traceOf(held.Partition, held.Label)}); {
+	switch trace := (request{Request: record.TraceOf(held.Partition, held.Label)}); {
 	case len(trace.Name) > 0:
-		x.log(&namedID{trace.Partition, trace.Name, namedTrace(lifeIn(held))})
+		x.log(&record.NamedID{Partition: trace.Partition, Name: trace.Name, Verdict: record.NamedTrace(record.LifeIn(held))})
 	case !x.isPastWindow(&trace):
 		x.record(&trace, &txn.Result{Outcome: wire.Outcome{Status: wire.TooOld}})
 		x.reply = x.reply[:0]
 	}
-}
-
-func namedTrace(life cross.Life) wire.Value {
-	value := wire.Value{Kind: wire.Bytes, Bytes: appendUvarints(bytes.Clone(traceVerdict), uint64(life.Began), uint64(life.End))}
-	if life.End != 0 {
-		value.Deadline = min(wire.Deadline(life.End+max(life.End-life.Began, int64(ids.MarkLife))), wire.MaxDeadline)
-	}
-	return value
-}
-
-// TraceRow returns the row that the settlement of a hold would leave, or the zero value.
-func TraceRow(held *cross.Hold) Row {
-	switch trace := traceOf(held.Partition, held.Label); {
-	case !held.Changes():
-	case len(trace.Name) > 0:
-		return Row{NamedIDRow, trace.Partition, trace.Name, namedTrace(lifeIn(held))}
-	default:
-		return Row{ExpiringIDRow, trace.Partition, trace.Expiring[:], wire.Value{Kind: wire.Bytes, Bytes: traceVerdict}}
-	}
-	return Row{}
 }
 
 // checkTrace turns a part away if this guest has applied one of a call that the home has lost.
@@ -105,7 +57,7 @@ func (x *execution) checkTrace(r *request, m *cross.Message) error {
 	if r.Kind == wire.KindRead {
 		return nil
 	}
-	trace := request{Request: traceOf(r.Partition, m.Label)}
+	trace := request{Request: record.TraceOf(r.Partition, m.Label)}
 	if x.isPastWindow(&trace) {
 		return declined((&wire.Outcome{Status: wire.TooOld, Message: "the request ID has expired in one of the commit's other partitions"}).Append(nil))
 	}
@@ -119,7 +71,7 @@ func (x *execution) checkTrace(r *request, m *cross.Message) error {
 	if err != nil {
 		return err
 	}
-	if bytes.HasPrefix(verdict, traceVerdict) && (len(trace.Name) == 0 || traceIn(&wire.Value{Bytes: verdict}).Bars(new(r.asCall()), ids.Millis(m.Fenced))) {
+	if bytes.HasPrefix(verdict, record.TraceVerdict) && (len(trace.Name) == 0 || record.TraceIn(&wire.Value{Bytes: verdict}).Bars(new(r.asCall()), ids.Millis(m.Fenced))) {
 		return splitByLoss
 	}
 	// A lost home's Commit may still be on its way to a hold, which has no trace until then.

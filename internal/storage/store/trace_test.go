@@ -6,6 +6,7 @@ import (
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // branches are the heads of a home and of its guest.
@@ -112,8 +113,8 @@ func TestARetryDoesNotOvertakeTheLastLetterOfALostHome(t *testing.T) {
 func TestATraceDoesNotBarAnIDThatWasForgotten(t *testing.T) {
 	b := newBranches(t)
 	b.pays(wire.Applied, "the first call", 0)
-	check(t, eachRow(encodeCapture(t, b.home.Capture()), func(row *Row) {
-		if row.Kind == NamedIDRow {
+	check(t, record.EachRow(encodeCapture(t, b.home.Capture()), func(row *record.Row) {
+		if row.Kind == record.NamedIDRow {
 			b.home.outcome(&wire.Request{Kind: wire.KindForgetID, Partition: row.Partition, Name: row.Name, Verdict: &row.Value})
 		}
 	}))

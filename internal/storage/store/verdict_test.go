@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func order(ops ...wire.Op) *wire.Request {
@@ -19,7 +20,7 @@ func TestChosenBytesHideNoPartOfABody(t *testing.T) {
 	avatar := put("a", binary.LittleEndian.AppendUint64([]byte("a player pic"), 0x78e5c0cc4ee679cb))
 	note := put("note", make([]byte, 40))
 	first, other := order(avatar, add("gold", 1), note), order(avatar, add("gems", 60), note)
-	if legacyHash(first) != legacyHash(other) {
+	if record.LegacyHash(first) != record.LegacyHash(other) {
 		t.Fatal("these bytes do not blind XXH3")
 	}
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
@@ -42,7 +43,7 @@ func TestTheIDsOfEarlierReleasesTellBodiesApart(t *testing.T) {
 	replicas := openReplicas(t, newEnv(t, vfs.Default, 8<<20), dir, t.TempDir())
 	old, restored := replicas[0], replicas[1]
 	records := encodeCapture(t, old.Capture())
-	restored.commitRecords(&BeginRestore{Backup: "b", Version: 100}, &LoadRows{Backup: "b", Rows: records}, &FinishRestore{Backup: "b"})
+	restored.commitRecords(&record.BeginRestore{Backup: "b", Version: 100}, &record.LoadRows{Backup: "b", Rows: records}, &record.FinishRestore{Backup: "b"})
 	restored.chill()
 
 	for _, r := range replicas {

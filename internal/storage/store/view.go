@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/overlay"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/store/rows"
 	"example.com/catena/internal/storage/txn"
 )
@@ -45,7 +47,7 @@ type view struct {
 	setUp   int
 	resumed bool
 	// pending has the partition's uncommitted changes, once pendingKnown is set.
-	pending      []*change
+	pending      []*record.Change
 	pendingKnown bool
 	progress     txn.Progress
 	// hasLatch says that the call has latched its partition.
@@ -82,7 +84,7 @@ func (v *view) lookUp(name []byte, content bool, value *wire.Value) error {
 	if value.Kind == wire.Missing {
 		*value = wire.Value{}
 	} else if v.uncommitted {
-		if _, hidden := v.shard.overlay.hiding(k.Partition, name, value.Version); hidden {
+		if _, hidden := v.shard.overlay.Hiding(k.Partition, name, value.Version); hidden {
 			*value = wire.Value{}
 		}
 	}
@@ -92,7 +94,7 @@ func (v *view) lookUp(name []byte, content bool, value *wire.Value) error {
 // get finds the newest value that was written to a key. It ignores the overlay's cuts.
 func (v *view) get(k *rows.Key, content bool, value *wire.Value) error {
 	if v.uncommitted {
-		if newest := v.shard.overlay.get(k); newest != nil {
+		if newest := v.shard.overlay.Get(k); newest != nil {
 			*value = *newest
 			return nil
 		}
@@ -127,7 +129,7 @@ const gatherRoom = 128 << 10
 func (v *view) gather(k *rows.Key, value *wire.Value) error {
 	before := v.gathered
 	v.gathered += v.shard.rows.Length(k)
-	if err := v.call.reserve(&v.shard.env.ledger.Reads, v.gathered); err != nil {
+	if err := v.call.reserve(&v.shard.env.Ledger.Reads, v.gathered); err != nil {
 		return err
 	}
 	var room []byte
@@ -145,19 +147,19 @@ func (v *view) gather(k *rows.Key, value *wire.Value) error {
 // verdict returns what is recorded for an ID, or nil.
 func (v *view) verdict(space rows.Space, id []byte) ([]byte, error) {
 	k := v.partition.Key(space, id)
-	if space == spaceNamed {
+	if space == record.SpaceNamed {
 		var value wire.Value
 		err := v.get(&k, true, &value)
 		return value.Bytes, err
 	}
-	if value := v.shard.overlay.get(&k); value != nil {
+	if value := v.shard.overlay.Get(&k); value != nil {
 		return value.Bytes, nil
 	}
 	if verdict, known := v.shard.ids.Find(&k); known {
 		return verdict, nil
 	}
 	if v.fetch != nil && v.fetch.expiring != nil {
-		return v.fetch.expiring.verdict, nil
+		return v.fetch.expiring.Verdict, nil
 	}
 	return nil, errCold
 }
@@ -174,7 +176,7 @@ func (v *view) Scan(start, end []byte, reverse bool, contents int64, visit func(
 	}
 	var uncommitted [][]byte
 	if v.uncommitted {
-		if uncommitted = writtenIn(v.pendingChanges(), start, end); reverse {
+		if uncommitted = overlay.WrittenIn(v.pendingChanges(), start, end); reverse {
 			slices.Reverse(uncommitted)
 		}
 	}
@@ -233,10 +235,10 @@ func (v *view) Scan(start, end []byte, reverse bool, contents int64, visit func(
 }
 
 // pendingChanges searches the shard's uncommitted changes once in a run, and charges its caller for a look at those that it returns.
-func (v *view) pendingChanges() []*change {
+func (v *view) pendingChanges() []*record.Change {
 	if !v.pendingKnown {
 		var searched int
-		v.pending, searched = v.shard.overlay.changesOf(v.partition.Name)
+		v.pending, searched = v.shard.overlay.ChangesOf(v.partition.Name)
 		v.pendingKnown, v.work = true, v.work+searched
 	}
 	v.work += len(v.pending)

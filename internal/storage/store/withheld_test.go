@@ -16,6 +16,7 @@ import (
 	"example.com/catena/internal/base/fault/sized"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/space"
+	"example.com/catena/internal/storage/store/engine"
 )
 
 func TestADeleteIsFlushedBehindLargeTablesWhereFreedBlocksGoToRoot(t *testing.T) {
@@ -29,7 +30,7 @@ func TestADeleteIsFlushedBehindLargeTablesWhereFreedBlocksGoToRoot(t *testing.T)
 			dir := t.TempDir()
 			disk := sized.NewWithRoot(vfs.Default, dir, 512*mib)
 			ctx, stop := context.WithCancel(t.Context())
-			account := space.New(ctx, space.Options{FS: disk, Dir: dir, IsTable: IsTable, IsFlush: IsFlush, Logger: slog.New(slog.DiscardHandler)})
+			account := space.New(ctx, space.Options{FS: disk, Dir: dir, IsTable: engine.IsTable, IsFlush: engine.IsFlush, Logger: slog.New(slog.DiscardHandler)})
 			env := newEnv(t, account.Files(), 256*mib)
 			env.LimitFiles(account.LargestTable)
 			r := openReplica(t, env, filepath.Join(dir, "shard"))
@@ -63,7 +64,7 @@ func TestADeleteIsFlushedBehindLargeTablesWhereFreedBlocksGoToRoot(t *testing.T)
 			r.flushNow()
 			r.write(wire.Op{Code: wire.OpDeletePrefix, Key: []byte("old/")})
 			r.Flush()
-			eventually("the delete has freed its space", func() bool { return r.Durable() == r.Applied() && env.sizeOf(r.dir) < unflushed+4*mib })
+			eventually("the delete has freed its space", func() bool { return r.Durable() == r.Applied() && env.SizeOf(r.dir) < unflushed+4*mib })
 
 			disk.Overdrawn.Store(false)
 			r.reopen()

@@ -12,6 +12,8 @@ import (
 	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
+	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // effort is what calls have taken: their runs, the work of those, and the bytes of the pages that were read for them.
@@ -197,14 +199,14 @@ func TestRememberedGuardsCountAgainstTheBudget(t *testing.T) {
 	request := guardedRead(r.longKeyGuards(100)...)
 	r.outcome(request)
 	r.Poll()
-	if cache := r.use.cache.Load(); cache < int64(len(request.Guards))*9/10 {
+	if cache := r.Use.Cache.Load(); cache < int64(len(request.Guards))*9/10 {
 		t.Fatalf("guards of %d bytes are remembered, and the cache counts %d", len(request.Guards), cache)
 	}
 	for r.evict() {
 		r.measure()
 	}
-	if 4*r.digests.size > r.use.cache.Load() {
-		t.Errorf("%d bytes of guards cannot be evicted", r.digests.size)
+	if 4*r.digests.Size > r.Use.Cache.Load() {
+		t.Errorf("%d bytes of guards cannot be evicted", r.digests.Size)
 	}
 }
 
@@ -236,13 +238,13 @@ func TestIDsOfOneMillisecondAreFoundWithoutReadingThemAll(t *testing.T) {
 		}
 	}
 	largest := 0
-	check(t, r.database().disk.Read(func(reader *disk.Reader) error {
-		return reader.Scan([]byte{byte(spaceStray)}, contentEnd, func(_, records []byte) (bool, error) {
+	check(t, r.Database().Disk.Read(func(reader *disk.Reader) error {
+		return reader.Scan([]byte{byte(record.SpaceStray)}, record.ContentEnd, func(_, records []byte) (bool, error) {
 			largest = max(largest, len(records))
 			return true, nil
 		})
 	}))
-	if largest > strayCrowd {
+	if largest > engine.StrayCrowd {
 		t.Errorf("a search may have to read a value of %d bytes", largest)
 	}
 }

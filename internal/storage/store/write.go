@@ -4,6 +4,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -48,7 +49,7 @@ func (x *execution) run(r *request) error {
 	case err != nil:
 		return err
 	case ruling.Answer == ids.Replay:
-		x.reply = append(x.reply[:0], outcomeIn(verdict)...)
+		x.reply = append(x.reply[:0], record.OutcomeIn(verdict)...)
 		x.reply[0] |= wire.ReplayBit
 		return nil
 	case ruling.Answer == ids.NoOutcome:
@@ -84,7 +85,7 @@ func (x *execution) runFirst(r *request, answer ids.Answer) error {
 		return errLatched
 	}
 	// A move makes an entry that is larger than its request.
-	if err := x.view.call.reserve(&x.env.ledger.Reads, result.Size-len(x.view.call.Request)); err != nil {
+	if err := x.view.call.reserve(&x.env.Ledger.Reads, result.Size-len(x.view.call.Request)); err != nil {
 		return err
 	}
 	if moved != nil {
@@ -98,13 +99,13 @@ func (x *execution) runFirst(r *request, answer ids.Answer) error {
 }
 
 func (x *execution) isPastWindow(r *request) bool {
-	return len(r.Name) == 0 && ids.Millis(r.Expiring.Millis()) < x.overlay.meta.horizon.Edge
+	return len(r.Name) == 0 && ids.Millis(r.Expiring.Millis()) < x.overlay.Meta.Horizon.Edge
 }
 
 // checkWritable returns why the shard may record nothing of a request now, or nil.
 func (x *execution) checkWritable(r *request) error {
 	switch {
-	case x.overlay.meta.origin.Frozen:
+	case x.overlay.Meta.Origin.Frozen:
 		return restriction(cluster.Frozen)
 	case x.now.Shortage.bars(r):
 		return x.shortage()
@@ -127,20 +128,20 @@ func (x *execution) commit(r *request) (result *txn.Result, moved [][]byte, err 
 func (x *execution) record(r *request, result *txn.Result) {
 	x.start()
 	space, name := r.id()
-	x.reply = appendFullVerdict(x.reply[:0], &r.Request, r.all, &result.Outcome, x.stampFor(r))
-	id := ids.Record{Partition: r.Partition, ID: name, Named: space == spaceNamed, Verdict: x.reply}
+	x.reply = record.AppendFullVerdict(x.reply[:0], &r.Request, r.all, &result.Outcome, x.stampFor(r))
+	id := ids.Record{Partition: r.Partition, ID: name, Named: space == record.SpaceNamed, Verdict: x.reply}
 	var version wire.Version
 	// A named ID's row may follow a deleted one, and rows are ordered by their versions.
 	// Only a version shows an archive that it has missed a record while the feed was off.
-	if result.Outcome.Status == wire.Applied || x.overlay.meta.feed.Used() || id.Named {
+	if result.Outcome.Status == wire.Applied || x.overlay.Meta.Feed.Used() || id.Named {
 		version = x.nextVersion()
 	}
-	x.payload = x.header.appendCommit(x.payload, &id, result, version)
+	x.payload = x.header.AppendCommit(x.payload, &id, result, version)
 	x.takeIn(version)
 	if r.keptUntil != 0 {
 		x.keepID(r, id.Verdict)
 	}
-	x.reply = append(x.reply[:0], outcomeIn(x.reply)...)
+	x.reply = append(x.reply[:0], record.OutcomeIn(x.reply)...)
 	x.names += len(r.Partition) * len(result.Writes)
 	if !id.Named {
 		x.overlay.ticker.Accept(ids.TimeOf(name))

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
+)
+
+// adoptFence is for a value that record.IsTimedFence. row is the one that has its name.
+func (x *execution) adoptFence(r *request, row *wire.Value) error {
+	lost, traced, copied := record.TimesOfFence(r.Verdict)
+	// A stand-in for all IDs up to a later time would turn away every new call until then.
+	if latest := x.shardTime() + ids.MostAhead; lost > latest || copied > latest+1 && bytes.Equal(r.Name, record.StandInName(r.Partition, nil)) {
+		return errors.New("it is from a time that is over a minute ahead of this cluster's clocks")
+	}
+	if err := x.checkWritable(r); err != nil && (!x.servesCheck(r) || x.now.Shortage.bars(r)) {
+		return err
+	}
+	x.leaveBehind(lost)
+	if present := cmp.Or(record.TimesOfFence(row)); (row.Bytes == nil || present != 0) && (present < traced || record.BarsMore(r.Verdict, row)) {
+		x.log(&record.NamedID{Partition: r.Partition, Name: r.Name, Verdict: record.ForWindow(*r.Verdict, x.now.Window)})
+	}
+	return nil
+}
+
+// standInNames returns the rows that may stand in for a request's ID. Most calls have none to read.
+func (r *request) standInNames(m *record.Meta) [][]byte {
+	if len(r.Name) > 0 || ids.TimeOf(r.Expiring[:]) >= m.Copied {
+		return nil
+	}
+	return [][]byte{record.StandInName(r.Partition, r.Expiring[:]), record.StandInName(r.Partition, nil)}
+}
+
+func (v *view) wantStandIn(r *request) {
+	for _, name := range r.standInNames(&v.shard.overlay.Meta) {
+		v.want(record.SpaceNamed, name, true)
+	}
+}
+
+// hasStandIn is for a request whose ID has no applied outcome. A refusal counts unless the commit may have applied in the source.
+func (x *execution) hasStandIn(r *request, refused bool) (bool, error) {
+	for _, name := range r.standInNames(&x.overlay.Meta) {
+		var row wire.Value
+		if err := x.view.get(new(x.view.partition.Key(record.SpaceNamed, name)), true, &row); err != nil {
+			return false, err
+		}
+		if mark, _ := record.StandInParts(&row); ids.TimeOf(r.Expiring[:]) < record.CopiedIn(&row) && (!refused || mark == record.MayHaveApplied) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// passStandIn goes with the end of a row, and covers tombstones too. The ID would outlast
+// either where the window's edge stands still, as in an idle shard, or where the window is longer.
+func (x *execution) passStandIn(row *wire.Value) {
+	horizon := x.overlay.Meta.Horizon
+	if at, _ := record.TimeOfTombstone(row); record.IsTombstone(row) && horizon.Edge <= at {
+		horizon.Edge = at + 1
+		x.logAs(&record.SetHorizon{Horizon: horizon}, 0)
+	}
+}
+
+// mayBeUndone spares most replays a read. A restore that leaves tombstones moves the earliest call past the time of every ID that has run.
+func (r *request) mayBeUndone(m *record.Meta, verdict []byte) bool {
+	return len(r.Name) == 0 && ids.TimeOf(r.Expiring[:]) < m.Earliest && record.Undoable(verdict)
+}
+
+// hasTombstone is for a request whose commit mayBeUndone.
+func (x *execution) hasTombstone(r *request) (bool, error) {
+	var row wire.Value
+	err := x.view.get(new(x.view.partition.Key(record.SpaceNamed, record.TombstoneName(r.Partition, r.Expiring[:]))), true, &row)
+	return record.IsTombstone(&row), err
+}

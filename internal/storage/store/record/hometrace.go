@@ -1,0 +1,58 @@
+package record
+
+import (
+	"time"
+
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store/ids"
+)
+
+// HomeTraceName is that of the row for a named ID in its own partition.
+func HomeTraceName(home, name []byte) []byte {
+	return TraceOf(home, cross.LabelOf(&wire.Request{Name: name}, [][]byte{home})).Name
+}
+
+// TraceIn returns the zero value for any other row.
+func TraceIn(row *wire.Value) ids.Trace {
+	if timeAfter(TraceVerdict, 2, row) == 0 {
+		return ids.Trace{}
+	}
+	d := wire.NewDecoder(row.Bytes[len(TraceVerdict):])
+	return ids.Trace{Began: decodeMillis(&d), End: decodeMillis(&d)}
+}
+
+// GuestPart is one that a guest has applied.
+type GuestPart struct {
+	Home, Guest []byte
+	ID          []byte
+	Named       bool
+	// Arrived is when its call reached the home, and Applied the time of its record.
+	Arrived, Applied ids.Millis
+}
+
+// Question returns the call that reads the guest's trace of a named ID.
+func (p *GuestPart) Question() *wire.Request {
+	return &wire.Request{Kind: wire.KindReadTrace, Partition: p.Guest, Name: HomeTraceName(p.Home, p.ID)}
+}
+
+// Adoption returns the call that tells the home of the part, or nil if its ID has ended. answer is that to the Question, for a named ID.
+func (p *GuestPart) Adoption(answer *wire.Outcome, now ids.Millis, window time.Duration) *wire.Request {
+	adopt := func(name []byte, row wire.Value) *wire.Request {
+		return &wire.Request{Kind: wire.KindAdoptID, Partition: p.Home, Name: name, Verdict: &row}
+	}
+	if !p.Named {
+		if row := standInAt(ids.TimeOf(p.ID), window, MayHaveApplied, p.ID); ids.Millis(row.Deadline) > now {
+			return adopt(StandInName(p.Home, p.ID), row)
+		}
+		return nil
+	}
+	life := cross.Life{Began: answer.Counters[0], End: answer.Counters[1]}
+	if life.Began == 0 && p.Applied+ids.MarkLife < now {
+		return nil
+	} else if life.Began == 0 {
+		// No trace ends so soon, so the part is from level 1, which left none.
+		life.Began = int64(max(p.Arrived, 1))
+	}
+	return adopt(HomeTraceName(p.Home, p.ID), NamedTrace(life))
+}

@@ -1,0 +1,33 @@
+package record
+
+import (
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/ids"
+)
+
+// AppendStamp encodes a stamp for AppendFullVerdict.
+func AppendStamp(b []byte, s *ids.Stamp) []byte {
+	b = appendUvarints(b, uint64(s.Made), uint64(s.Fence.Gone), uint64(s.Keep))
+	if b = wire.AppendBool(wire.AppendBool(b, s.Dated), s.AfterUndated); s.Fence.From <= s.Fence.Gone {
+		return b
+	}
+	// Only release 0.7.0 writes a SureFrom, and it ignores what follows.
+	return appendUvarints(b, 0, uint64(s.Fence.From))
+}
+
+// StampIn returns the zero value for a verdict that has none.
+func StampIn(verdict []byte) ids.Stamp {
+	_, encoded := listIn(verdict)
+	d := wire.NewDecoder(encoded)
+	s := ids.Stamp{Made: decodeMillis(&d), Fence: ids.Fence{Gone: decodeMillis(&d)}, Keep: decodeMillis(&d), Dated: d.Bool(), AfterUndated: d.Bool()}
+	if d.More() {
+		s.SureFrom = decodeMillis(&d)
+	}
+	if d.More() {
+		s.Fence.From = decodeMillis(&d)
+	}
+	if d.Err() != nil || s.Keep > ids.Millis(wire.MaxDeadline) {
+		return ids.Stamp{}
+	}
+	return s
+}
