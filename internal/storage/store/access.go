@@ -43,7 +43,7 @@ func (s *Shard) accessIn(state *record.Meta) cluster.Access {
 // AwaitRestore says whether empty shards are closed. It must come before SetShards.
 func (e *Env) AwaitRestore(await bool) { e.awaitRestore.Store(await) }
 
-func (x *execution) admitSwitch(s *record.Switch) (done bool, _ error) {
+func (x *recordExecution) admitSwitch(s *record.Switch) (done bool, _ error) {
 	if s.Kind != record.NoteCessions {
 		return false, nil
 	}

@@ -216,7 +216,7 @@ func appendFailure(b []byte, err error) []byte {
 // serve runs calls in order, until enough says to stop or they have done a slice of work in ranges. It
 // returns how many it took, and that work. run leaves the reply in w.reply, or returns why there is none.
 func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) error, enough func() bool, reply func(*Call, []byte)) (used, work int) {
-	defer s.dispatchParked()
+	defer s.parking.dispatch()
 	if len(calls) > 0 {
 		s.servedAt = s.frozen
 	}
@@ -228,12 +228,12 @@ func (s *Shard) serve(w *scratch, calls []Call, reads bool, run func(*request) e
 			used++
 			err := r.err
 			if err == nil {
-				w.view = view{shard: s, room: &w.gathered, call: call, partition: &r.partition, uncommitted: !reads, due: due, operations: len(r.ops), fetch: s.validFetch(call)}
+				w.view = view{shard: s, room: &w.gathered, call: call, partition: &r.partition, uncommitted: !reads, due: due, operations: len(r.ops), fetch: s.parking.validFetch(call)}
 				err = s.runCall(w, call, r, run)
 				work += w.view.work + s.head.TakeWork()
 			}
 			if err != nil && isPassing(err) {
-				if err = s.suspend(w, call, r, err); err == nil && work >= s.env.slice {
+				if err = s.parking.suspend(w, call, r, err); err == nil && work >= s.env.slice {
 					return used, work
 				} else if err == nil {
 					continue
@@ -258,7 +258,7 @@ func (s *Shard) runCall(w *scratch, call *Call, r *request, run func(*request) e
 	if call.lacksMemory() {
 		return errNoMemory
 	}
-	if err := s.resume(call, r, &w.view); err != nil {
+	if err := s.latches.resume(call, r, &w.view); err != nil {
 		return err
 	}
 	err := run(r)
@@ -271,7 +271,7 @@ func (s *Shard) runCall(w *scratch, call *Call, r *request, run func(*request) e
 // Forget ends a call. The caller must pass it each one from Warmed that it does not run again.
 func (s *Shard) Forget(call *Call) {
 	if l := call.long; l != nil {
-		s.endLatch(l)
+		s.latches.end(l)
 	}
 	if call.fetch != nil {
 		call.fetch.release()

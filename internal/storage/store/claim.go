@@ -75,26 +75,26 @@ func (c *Call) releaseVotes() {
 }
 
 // awaitMemory parks a call until it has more memory than it lacked, or the room for its votes.
-func (s *Shard) awaitMemory(call *Call, r *request) {
+func (q *parking) awaitMemory(call *Call, r *request) {
 	if call.long != nil {
-		if s.endLatch(call.long); call.thwarted && call.lacksMemory() {
-			s.keepTurn(call.long, r)
+		if q.shard.latches.end(call.long); call.thwarted && call.lacksMemory() {
+			q.shard.latches.keepTurn(call.long, r)
 		}
 	}
-	c, growth, d := call.claim, growthOnWait, s.Database()
+	c, growth, d := call.claim, growthOnWait, q.shard.Database()
 	if !call.lacksMemory() {
 		call.Lease().Release()
 		c, growth = call.votes, 1
 	}
 	c.Release()
 	c.awaited, c.lacking = growth*c.lacking, 0
-	parked := []Call{s.keep(call, r, newFetch(nil, 0))}
+	parked := []Call{q.keep(call, r, newFetch(nil, 0))}
 	if !d.Enter() {
-		s.handBack(parked, false)
+		q.handBack(parked, false)
 		return
 	}
 	go func() {
 		defer d.Leave()
-		s.handBack(parked, c.Await(d.Context(), c.awaited) == nil)
+		q.handBack(parked, c.Await(d.Context(), c.awaited) == nil)
 	}()
 }

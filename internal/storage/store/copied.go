@@ -11,7 +11,7 @@ import (
 )
 
 // adoptFence is for a value that record.IsTimedFence. row is the one that has its name.
-func (x *execution) adoptFence(r *request, row *wire.Value) error {
+func (x *callExecution) adoptFence(r *request, row *wire.Value) error {
 	lost, traced, copied := record.TimesOfFence(r.Verdict)
 	// A stand-in for all IDs up to a later time would turn away every new call until then.
 	if latest := x.shardTime() + ids.MostAhead; lost > latest || copied > latest+1 && bytes.Equal(r.Name, record.StandInName(r.Partition, nil)) {
@@ -42,7 +42,7 @@ func (v *view) wantStandIn(r *request) {
 }
 
 // hasStandIn is for a request whose ID has no applied outcome. A refusal counts unless the commit may have applied in the source.
-func (x *execution) hasStandIn(r *request, refused bool) (bool, error) {
+func (x *callExecution) hasStandIn(r *request, refused bool) (bool, error) {
 	for _, name := range r.standInNames(&x.overlay.Meta) {
 		var row wire.Value
 		if err := x.view.get(new(x.view.partition.Key(record.SpaceNamed, name)), true, &row); err != nil {
@@ -57,7 +57,7 @@ func (x *execution) hasStandIn(r *request, refused bool) (bool, error) {
 
 // passStandIn goes with the end of a row, and covers tombstones too. The ID would outlast
 // either where the window's edge stands still, as in an idle shard, or where the window is longer.
-func (x *execution) passStandIn(row *wire.Value) {
+func (x *callExecution) passStandIn(row *wire.Value) {
 	horizon := x.overlay.Meta.Horizon
 	if at, _ := record.TimeOfTombstone(row); record.IsTombstone(row) && horizon.Edge <= at {
 		horizon.Edge = at + 1
@@ -71,7 +71,7 @@ func (r *request) mayBeUndone(m *record.Meta, verdict []byte) bool {
 }
 
 // hasTombstone is for a request whose commit mayBeUndone.
-func (x *execution) hasTombstone(r *request) (bool, error) {
+func (x *callExecution) hasTombstone(r *request) (bool, error) {
 	var row wire.Value
 	err := x.view.get(new(x.view.partition.Key(record.SpaceNamed, record.TombstoneName(r.Partition, r.Expiring[:]))), true, &row)
 	return record.IsTombstone(&row), err

@@ -10,14 +10,14 @@ import (
 )
 
 // mayFreeze reports whether the tables have all that is applied. If not, they soon will, and wake comes then.
-func (s *Shard) mayFreeze() bool {
-	s.latches.draining = s.latches.deferred > 0
-	return !s.latches.draining
+func (h *latches) mayFreeze() bool {
+	h.draining = h.deferred > 0
+	return !h.draining
 }
 
 // readThatDefers returns the long read for which a record's changes must be deferred, or nil.
-func (s *Shard) readThatDefers(changes []record.Change) *longCall {
-	l := s.latchOn(changes[0].Key.Partition)
+func (h *latches) readThatDefers(changes []record.Change) *longCall {
+	l := h.on(changes[0].Key.Partition)
 	if l == nil || !l.read {
 		return nil
 	}
@@ -31,18 +31,18 @@ func (s *Shard) readThatDefers(changes []record.Change) *longCall {
 }
 
 // deferFor keeps the changes rather than their record, which might mean something else on a later meta.
-func (s *Shard) deferFor(l *longCall, changes []record.Change) {
+func (h *latches) deferFor(l *longCall, changes []record.Change) {
 	b := l.deferred
 	for i := range changes {
 		k, v := &changes[i].Key, &changes[i].Value
 		b = wire.AppendBytes(wire.AppendBytes(append(b, byte(k.Space)), k.Name), v.Bytes)
 		b = binary.AppendVarint(binary.AppendUvarint(wire.AppendKind(b, v.Kind, v.Deadline), uint64(v.Version)), v.Counter)
 	}
-	s.latches.deferred += len(b) - len(l.deferred)
+	h.deferred += len(b) - len(l.deferred)
 	l.deferred = b
 }
 
-func (s *Shard) applyDeferred(partition string, deferred []byte) {
+func (h *latches) applyDeferred(partition string, deferred []byte) {
 	w := takeScratch()
 	defer w.release()
 	p, d := rows.NewPartition([]byte(partition)), wire.NewDecoder(deferred)
@@ -53,9 +53,9 @@ func (s *Shard) applyDeferred(partition string, deferred []byte) {
 		v.Kind, v.Deadline = d.Kind()
 		v.Version, v.Counter = wire.Version(d.Uvarint()), d.Varint()
 		if len(w.changes) >= touchAhead || !d.More() {
-			s.applyChanges(w)
+			h.shard.applyChanges(w)
 		}
 	}
 	// Evicting is left to Poll, since a reply may still point into the tables.
-	s.Wake()
+	h.shard.Wake()
 }

@@ -70,6 +70,7 @@ type Proposal struct {
 func (p *Proposal) Made() bool { return p.Seq > 0 }
 
 // execution is one entry in the making. It changes the overlay only by reading records that it has written.
+// It has what all entries need. Each of the three ways to make one has a type of its own on top.
 type execution struct {
 	*Shard
 	*scratch
@@ -88,6 +89,11 @@ type execution struct {
 	taken int
 	// expected is a guess at the size of the payload.
 	expected int
+}
+
+// callExecution makes the entry of Execute: the clients' calls, the other heads' errands, and the sweep.
+type callExecution struct {
+	execution
 	// replied is the bytes of the replies, and names that of the partitions' names in the rows.
 	replied, names int
 	// ticked says that the head has looked at its time-outs.
@@ -103,7 +109,7 @@ func (s *Shard) MayExecute() bool { return s.overlay.lastLoad <= s.applied.Posit
 //
 // Every entry of a leading head must come from Execute or ExecuteRecord. They panic after one that did not.
 func (s *Shard) Execute(calls []Call, now Now, reply func(*Call, []byte)) (p Proposal, used int) {
-	x := execution{Shard: s, scratch: takeScratch(), now: now}
+	x := callExecution{execution: execution{Shard: s, scratch: takeScratch(), now: now}}
 	defer x.release()
 	const overhead = 40
 	for i := 0; i < len(calls) && x.expected < record.FullEntry; i++ {
@@ -150,68 +156,6 @@ func (s *Shard) Execute(calls []Call, now Now, reply func(*Call, []byte)) (p Pro
 	return p, used
 }
 
-// ExecuteRecord makes an entry of one record that no client's call has asked for, or an empty one if that is nil.
-// Later calls see what it does. It makes none if it returns an error.
-func (s *Shard) ExecuteRecord(rec record.Record, now Now) (Proposal, error) {
-	if !s.usable() {
-		return Proposal{}, errUnavailable
-	}
-	x := execution{Shard: s, scratch: takeScratch(), now: now}
-	defer x.release()
-	if err := x.admitFeedChange(rec); err != nil {
-		return Proposal{}, err
-	}
-	if x.begin(); rec == nil {
-		return x.finish(), nil
-	}
-	traits := record.TraitsOf(rec)
-	if err := x.header.Level.Allows("a record of "+traits.Name, traits.Level); err != nil {
-		return Proposal{}, err
-	}
-	if err := x.header.Level.Allows("what this backup or archive holds", record.LevelOfRows(rec)); err != nil {
-		return Proposal{}, err
-	}
-	if traits.Grows && now.Shortage.State >= cluster.DiskFull {
-		return Proposal{}, x.shortage()
-	}
-	if effects, ok := rec.(*record.Effects); ok {
-		if err := s.checkOwner(&x.overlay.Meta, effects.Partition); err != nil {
-			return Proposal{}, err
-		}
-		if !s.MayExecute() && !s.accessIn(&x.overlay.Meta).LacksRestore() {
-			return Proposal{}, errBusy
-		}
-		if x.newestPending().Clashes(effects.Partition, effects.Footprint()) {
-			return Proposal{}, errHeld
-		}
-	}
-	if done, err := x.admit(rec); err != nil {
-		return Proposal{}, err
-	} else if done {
-		return x.finish(), nil
-	}
-	if begin, ok := rec.(*record.BeginRestore); ok {
-		rec = x.logEarliest(*begin)
-	}
-	var version wire.Version
-	if traits.Versioned {
-		_, redecides := rec.(*record.Redecide)
-		if access := s.accessIn(&x.overlay.Meta); access.LacksRestore() && (access != cluster.Restoring || !redecides) {
-			return Proposal{}, restriction(access)
-		}
-		x.resumeVersions()
-		if step, ok := rec.(*record.LockStep); ok {
-			rec = x.logPrelude(step)
-		}
-		version = x.nextVersion()
-	}
-	if changes := x.logAs(rec, version); len(changes) > 0 {
-		// A record cannot wait for a long write, as a call does. So that starts again.
-		s.breakLatches(func(l *longCall) bool { return !l.read && l.partition == string(changes[0].Key.Partition) })
-	}
-	return x.finish(), nil
-}
-
 func (x *execution) begin() {
 	last := x.overlay.Begin(&x.applied)
 	mustFollow(x.now.At, last.Position, "executed")
@@ -236,7 +180,7 @@ func (x *execution) random() uint64 {
 	return rand.Uint64()
 }
 
-func (x *execution) advanceHorizon() {
+func (x *callExecution) advanceHorizon() {
 	o := &x.overlay
 	horizon := o.Meta.Horizon
 	// A backup of a frozen shard must have every answer that it will give, and so its last edge.
@@ -334,7 +278,7 @@ func (x *execution) finish() Proposal {
 }
 
 // raiseVersions logs that the shard goes on after a version which keeps it clear of another cluster's.
-func (x *execution) raiseVersions(to uint64) {
+func (x *recordExecution) raiseVersions(to uint64) {
 	x.resumeVersions()
 	x.logAs(&record.SetIssuer{Issuer: x.now.Issuer, Version: wire.Version(to)}, 0)
 }

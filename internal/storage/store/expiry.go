@@ -36,7 +36,7 @@ type timing struct {
 	mono   time.Duration
 }
 
-func (x *execution) readClocks() {
+func (x *callExecution) readClocks() {
 	now := &x.now
 	x.timing = timing{due: nothingDue, mono: now.Mono}
 	if now.Doubt == math.MaxInt64 {
@@ -79,7 +79,7 @@ func (v *view) Now() (wire.Deadline, error) {
 }
 
 // runOnLiveKeys is run, after the expiry of the due keys that the call names and of the overdue ones in its ranges.
-func (x *execution) runOnLiveKeys(r *request) error {
+func (x *callExecution) runOnLiveKeys(r *request) error {
 	for v := &x.view; ; v.pendingKnown, v.gathered = false, 0 {
 		err := x.run(r)
 		if err == nil {
@@ -92,7 +92,7 @@ func (x *execution) runOnLiveKeys(r *request) error {
 			return x.queueForExpiry(r, key)
 		case errors.Is(err, errSpoiled):
 			if v.due, v.progress = x.timing.due, (txn.Progress{}); v.hasLatch {
-				x.beginLatch(v.call.long, r)
+				x.latches.begin(v.call.long, r)
 			}
 		case errors.Is(err, errDue):
 			// A key that is not in memory stops the next run, and is looked at after that.
@@ -107,7 +107,7 @@ func (x *execution) runOnLiveKeys(r *request) error {
 }
 
 // expireNamed logs the expiry of the due keys that a call names. It reports whether any key is not in memory, and whether any must stay for now.
-func (x *execution) expireNamed(r *request) (cold, kept bool) {
+func (x *callExecution) expireNamed(r *request) (cold, kept bool) {
 	v := &x.view
 	var (
 		due   [][]byte
@@ -118,7 +118,7 @@ func (x *execution) expireNamed(r *request) (cold, kept bool) {
 		case err != nil:
 			cold = true
 		case !value.Deadline.Before(v.due):
-		case x.isLatched(r.Partition, key) || x.isHeld(r.Partition, key):
+		case x.latches.covers(r.Partition, key) || x.isHeld(r.Partition, key):
 			kept = true
 		default:
 			due = append(due, key)
@@ -139,7 +139,7 @@ func (x *execution) expireNamed(r *request) (cold, kept bool) {
 
 // expireWritten follows an applied commit. A key that it has given a past deadline goes in the same entry,
 // so that no read sees it, and an import cannot bring back one that has expired.
-func (x *execution) expireWritten(partition []byte, writes []txn.Write) {
+func (x *callExecution) expireWritten(partition []byte, writes []txn.Write) {
 	var due [][]byte
 	for i := range writes {
 		if w := &writes[i]; w.Value.Deadline.Before(x.timing.due) && !x.isHeld(partition, w.Key) {
@@ -150,7 +150,7 @@ func (x *execution) expireWritten(partition []byte, writes []txn.Write) {
 }
 
 // logExpiry deletes keys of the running call's partition.
-func (x *execution) logExpiry(keys [][]byte) {
+func (x *callExecution) logExpiry(keys [][]byte) {
 	if len(keys) == 0 {
 		return
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // admitSetSlot replaces any word of the archive's command that the head has yet to log, which would undo a release.
-func (x *execution) admitSetSlot(s *record.SetSlot) (done bool, _ error) {
+func (x *recordExecution) admitSetSlot(s *record.SetSlot) (done bool, _ error) {
 	x.NoteArchived(s.Slot)
 	return false, nil
 }
@@ -21,7 +21,7 @@ func (x *execution) admitSetSlot(s *record.SetSlot) (done bool, _ error) {
 const leastLeap = ids.Millis(time.Minute / time.Millisecond)
 
 // tendArchived logs what the head has heard from the archives' commands, and what those would miss while they are away.
-func (x *execution) tendArchived(heard []changes.Slot) {
+func (x *callExecution) tendArchived(heard []changes.Slot) {
 	state, now := &x.overlay.Meta.Feed, x.header.Time
 	if !state.On() {
 		return

@@ -20,7 +20,7 @@ type ChangeFeed struct {
 var errFeedChanged = errors.New("the settings of the change feed may have changed since the command has read them")
 
 // admitFeedChange sees each record that comes from outside, and each empty entry. The first is as far as the head remembers.
-func (x *execution) admitFeedChange(rec record.Record) error {
+func (x *recordExecution) admitFeedChange(rec record.Record) error {
 	o, at := &x.overlay, x.now.At
 	o.feedSetAt = cmp.Or(o.feedSetAt, at.Seq)
 	if change, ok := rec.(*ChangeFeed); ok {
@@ -39,7 +39,7 @@ func (s *Shard) HasFeed() bool { return s.applied.Feed.On() }
 const tendFeedEvery = time.Second
 
 // tendFeed comes before an entry's calls. It reports whether the entry must have the time, even if nothing else.
-func (x *execution) tendFeed() (archived bool) {
+func (x *callExecution) tendFeed() (archived bool) {
 	o := &x.overlay
 	x.executor.Noting = o.Meta.Feed.On()
 	if !o.Meta.Feed.Used() || x.now.Mono < o.feedDueAt || x.accessIn(&o.Meta).LacksRestore() {
@@ -55,7 +55,7 @@ func (x *execution) tendFeed() (archived bool) {
 }
 
 // logTime ends an entry. If that has no records it gets a header alone: an issuer must not come before a restore that the shard may yet take.
-func (x *execution) logTime() {
+func (x *callExecution) logTime() {
 	if x.payload == nil && x.header.Time > x.overlay.Meta.Time {
 		x.issuer, x.horizon = nil, nil
 		x.start()

@@ -15,7 +15,7 @@ func (s *Shard) flushNow() {
 	if !s.usable() {
 		return
 	}
-	if s.frozen > s.flushed || !s.mayFreeze() {
+	if s.frozen > s.flushed || !s.latches.mayFreeze() {
 		s.Use.FlushWanted.Store(s.frozenAt != s.applied.Position)
 		return
 	}
@@ -28,7 +28,7 @@ func (s *Shard) freeze() {
 	if s.frozenAt == s.applied.Position {
 		return
 	}
-	s.breakLatches((*longCall).defers)
+	s.latches.breakIf((*longCall).defers)
 	d := s.Database()
 	g := &engine.Generation{Rows: s.rows.Freeze(s.applied.Version), IDs: s.ids.Freeze(), Meta: s.applied, Swept: s.expiries.swept, Tail: d.Tail, Feed: d.Tail.Freeze()}
 	s.expiries.swept, g.Meta.Pending = 0, s.pending.Append(nil)

@@ -16,7 +16,7 @@ import (
 // An errand is a Prepare, a Commit or the expiry of held keys, run as a call so that it can wait for the disk, for memory and for a latch.
 
 // requestOf returns an errand's. That of a Commit has the hold's credits, which are all that it reads.
-func (x *execution) requestOf(m *cross.Message, memory *[]byte) []byte {
+func (x *callExecution) requestOf(m *cross.Message, memory *[]byte) []byte {
 	if m.Verb != cross.Commit {
 		return m.Body
 	}
@@ -34,7 +34,7 @@ func (x *execution) requestOf(m *cross.Message, memory *[]byte) []byte {
 }
 
 // runErrand leaves an empty reply, since it answers by a message.
-func (x *execution) runErrand(r *request, m *cross.Message) (err error) {
+func (x *callExecution) runErrand(r *request, m *cross.Message) (err error) {
 	switch x.reply = x.reply[:0]; m.Verb {
 	case cross.Commit:
 		return x.settle(r, m)
@@ -49,7 +49,7 @@ func (x *execution) runErrand(r *request, m *cross.Message) (err error) {
 }
 
 // endErrand is given why an errand could not run, if it could not. A Commit will come again.
-func (x *execution) endErrand(m *cross.Message, failure []byte) {
+func (x *callExecution) endErrand(m *cross.Message, failure []byte) {
 	_, reason := wire.Peek(failure)
 	if reason == wire.ReasonOverloaded {
 		// The client would take that to be about the home's shard, and send it fewer calls of every kind.
@@ -61,7 +61,7 @@ func (x *execution) endErrand(m *cross.Message, failure []byte) {
 }
 
 // hold runs a guest's part, and logs its hold even if it fails. The failure may become the call's outcome, and must still be true then.
-func (x *execution) hold(r *request, m *cross.Message) error {
+func (x *callExecution) hold(r *request, m *cross.Message) error {
 	h := x.head
 	switch {
 	case x.view.call.turn.Expired:
@@ -122,7 +122,7 @@ func (x *execution) hold(r *request, m *cross.Message) error {
 }
 
 // awaitPart returns as much of a part as no hold is in the way of: all of it, or only its guards, which may be enough for a conflict.
-func (x *execution) awaitPart(r *request) (*request, error) {
+func (x *callExecution) awaitPart(r *request) (*request, error) {
 	if r.Kind == wire.KindRead || r.guards == 0 {
 		return r, x.awaitHolds(r)
 	}
@@ -134,7 +134,7 @@ func (x *execution) awaitPart(r *request) (*request, error) {
 	return &guards, x.awaitHolds(&guards)
 }
 
-func (x *execution) voteUnheld(m *cross.Message, leftOut int) error {
+func (x *callExecution) voteUnheld(m *cross.Message, leftOut int) error {
 	if !x.head.VoteUnheld(m, x.reply, leftOut, x.overlay.Meta.Version, x.now.At.Seq, x.applied.Position.Seq) {
 		return errBusy
 	}
@@ -143,7 +143,7 @@ func (x *execution) voteUnheld(m *cross.Message, leftOut int) error {
 
 // checkRoom has a large hold wait only for older calls, so that the oldest always gets all its holds.
 // Its Prepare then gets no answer, and comes again with the same age. A client's retry would be the youngest.
-func (x *execution) checkRoom(r *request, m *cross.Message, size int) (fits bool, _ error) {
+func (x *callExecution) checkRoom(r *request, m *cross.Message, size int) (fits bool, _ error) {
 	if x.head.Size() >= mostPending {
 		return false, errBusy
 	} else if size < wire.Large {
@@ -160,7 +160,7 @@ func (x *execution) checkRoom(r *request, m *cross.Message, size int) (fits bool
 }
 
 // stage gives a hold the effects of a commit's part, and leaves the part's outcome in x.reply.
-func (x *execution) stage(r *request, held *cross.Hold) error {
+func (x *callExecution) stage(r *request, held *cross.Hold) error {
 	held.Room = x.view.call.turn.Errand.Share
 	var state txn.State = &x.view
 	if held.Follows {
@@ -175,7 +175,7 @@ func (x *execution) stage(r *request, held *cross.Hold) error {
 		return err
 	case result.Size > wire.MaxPart:
 		return cross.ErrPartTooLarge
-	case x.latchedByAnother(&x.view, result):
+	case x.latches.wouldChange(&x.view, result):
 		return errLatched
 	}
 	x.staged = cross.AppendEffects(x.staged[:0], result, held.Uses)
@@ -209,7 +209,7 @@ func (f following) Get(name []byte, content bool, value *wire.Value) error {
 }
 
 // waited returns how long ago a hold's call reached its home. One that a restore has brought is older than any of this cluster.
-func (x *execution) waited(held *cross.Hold) ids.Millis {
+func (x *callExecution) waited(held *cross.Hold) ids.Millis {
 	if held.Ticket <= x.overlay.Meta.Inherited {
 		return x.header.Time
 	}
@@ -218,7 +218,7 @@ func (x *execution) waited(held *cross.Hold) ids.Millis {
 
 // settle applies a part that its home has committed. No freeze and no full disk stops it, since the commit has happened.
 // Nor does a latch: a long call waits for the holds on its keys, and no hold begins on those.
-func (x *execution) settle(r *request, m *cross.Message) error {
+func (x *callExecution) settle(r *request, m *cross.Message) error {
 	if held := x.head.Hold(m.Name, m.Ticket); held != nil {
 		if x.head.MustWait(held) {
 			return errHeld

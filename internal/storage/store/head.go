@@ -28,9 +28,9 @@ type headState struct {
 // DropUncommitted forgets all that Execute did and Apply has not seen. It returns the calls that
 // were waiting for holds or votes, which have had no effect. The caller must pass each to Forget.
 func (s *Shard) DropUncommitted() (waiting []Call) {
-	s.overlay, s.mover = headState{}, mover{stirred: true}
-	s.endSweep()
-	s.breakLatches(func(l *longCall) bool { return !l.read })
+	s.overlay, s.mover = headState{}, mover{shard: s, stirred: true}
+	s.expiries.endSweep()
+	s.latches.breakIf(func(l *longCall) bool { return !l.read })
 	return s.resign()
 }
 

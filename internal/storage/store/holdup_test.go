@@ -27,7 +27,7 @@ func readThatLosesItsDigests(t *testing.T) (o wire.Outcome, longestHoldUp int) {
 			}
 		}
 		longestHoldUp = max(longestHoldUp, holdUp)
-		s.mayFreeze()
+		s.latches.mayFreeze()
 		return s.replies[read] != nil
 	})
 	o, _ = s.finish(read)

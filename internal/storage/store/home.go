@@ -33,7 +33,7 @@ func (w *scratch) splitHome(r *request) {
 
 // awaitVotes returns nil once every guest holds its part and no hold is in the home's way.
 // x.replies then has the guests' replies, behind a place for the home's.
-func (x *execution) awaitVotes(r *request) error {
+func (x *callExecution) awaitVotes(r *request) error {
 	if h := x.crossHead(); !h.Has(x.view.call.turn) && (h.Overrun() || h.Size() >= mostPending) {
 		return errBusy
 	}
@@ -65,7 +65,7 @@ func (x *execution) awaitVotes(r *request) error {
 }
 
 // askGuests first waits for its turn, and for the holds in the home's way, since it holds nothing until then.
-func (x *execution) askGuests(r *request, t *cross.Turn) error {
+func (x *callExecution) askGuests(r *request, t *cross.Turn) error {
 	if t.Expired || !x.head.Admit(t) {
 		return x.wait(t)
 	}
@@ -77,7 +77,7 @@ func (x *execution) askGuests(r *request, t *cross.Turn) error {
 }
 
 // runPart runs the operations that a commit has in one partition. Its notes tell an operator what to undo, should a loss split the commit.
-func (x *execution) runPart(state txn.State, r *request, version wire.Version) (*txn.Result, error) {
+func (x *callExecution) runPart(state txn.State, r *request, version wire.Version) (*txn.Result, error) {
 	noting := x.executor.Noting
 	x.executor.MaxGot, x.executor.Noting = cross.MaxPartGot, true
 	result, err := x.executor.Commit(state, r.ops[:r.guards], r.ops[r.guards:], version)
@@ -88,7 +88,7 @@ func (x *execution) runPart(state txn.State, r *request, version wire.Version) (
 }
 
 // readPart leaves in x.reply what a read finds in the newest state. share is as txn.Executor.Share.
-func (x *execution) readPart(r *request, share int) (err error) {
+func (x *callExecution) readPart(r *request, share int) (err error) {
 	x.executor.Share = share
 	x.reply, err = x.executor.Read(x.reply[:0], &x.view, r.ops[:r.guards], r.ops[r.guards:], x.overlay.Meta.Version)
 	x.executor.Share = 0
@@ -96,7 +96,7 @@ func (x *execution) readPart(r *request, share int) (err error) {
 }
 
 // commitWhole returns the home's effects with the outcome of all parts. If that is applied, so is the decision, which must be logged first.
-func (x *execution) commitWhole(r *request) (_ *txn.Result, moved [][]byte, _ error) {
+func (x *callExecution) commitWhole(r *request) (_ *txn.Result, moved [][]byte, _ error) {
 	if err := x.awaitVotes(r); err != nil {
 		return nil, nil, err
 	}
@@ -127,7 +127,7 @@ func (x *execution) commitWhole(r *request) (_ *txn.Result, moved [][]byte, _ er
 }
 
 // decide logs the decision of the running call.
-func (x *execution) decide(r *request, moved [][]byte) {
+func (x *callExecution) decide(r *request, moved [][]byte) {
 	c := x.head.Decide(x.view.call.turn, moved[1:])
 	x.encoded = c.Append(x.encoded[:0])
 	x.logPending(record.SpaceDecisions, r.Partition, c.Name(), x.encoded)
@@ -135,7 +135,7 @@ func (x *execution) decide(r *request, moved [][]byte) {
 }
 
 // runQueuedRead answers a read that has met a hold or a key that is due, or that spans.
-func (x *execution) runQueuedRead(r *request) error {
+func (x *callExecution) runQueuedRead(r *request) error {
 	if x.reply = x.reply[:0]; !r.Spans {
 		if err := x.awaitHolds(r); err != nil {
 			return err

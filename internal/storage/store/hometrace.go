@@ -19,14 +19,14 @@ const MayBeLost = "a forced recovery may have lost this ID's outcome, and this c
 // HasStandIn is that for an expiring ID.
 const HasStandIn = "this ID had an outcome, or had expired, before its partition was recovered, copied or imported, and never runs again"
 
-func (x *execution) traceAt(name []byte) (ids.Trace, error) {
+func (x *callExecution) traceAt(name []byte) (ids.Trace, error) {
 	var row wire.Value
 	err := x.view.get(new(x.view.partition.Key(record.SpaceNamed, name)), true, &row)
 	return record.TraceIn(&row), err
 }
 
 // readTrace answers a wire.KindReadTrace.
-func (x *execution) readTrace(r *request) error {
+func (x *callExecution) readTrace(r *request) error {
 	trace, err := x.traceAt(r.Name)
 	x.reply = (&wire.Outcome{Status: wire.Applied, Counters: []int64{int64(trace.Began), int64(trace.End)}}).Append(x.reply[:0])
 	return err

@@ -57,7 +57,7 @@ func (r *request) asCall() ids.Call {
 }
 
 // shardState has nothing of any one ID.
-func (x *execution) shardState() ids.State {
+func (x *callExecution) shardState() ids.State {
 	m := &x.overlay.Meta
 	return ids.State{
 		Time: x.shardTime(), Clock: x.clock, Edge: m.Horizon.Edge, Window: ids.Millis(x.now.Window.Milliseconds()),
@@ -66,7 +66,7 @@ func (x *execution) shardState() ids.State {
 }
 
 // stateOf fills in s, and returns the ID's verdict or nil. It leaves the name's mark in r.
-func (x *execution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict []byte, err error) {
+func (x *callExecution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict []byte, err error) {
 	*s = x.shardState()
 	var row wire.Value
 	switch {
@@ -96,7 +96,7 @@ func (x *execution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict []by
 	return row.Bytes, err
 }
 
-func (x *execution) outcomeOf(r *request, row *wire.Value) (o ids.Outcome, err error) {
+func (x *callExecution) outcomeOf(r *request, row *wire.Value) (o ids.Outcome, err error) {
 	verdict := row.Bytes
 	if o.End, o.TooOld = ids.Millis(row.Deadline), wire.Status(record.OutcomeIn(verdict)[0]) == wire.TooOld; o.TooOld {
 		return o, nil

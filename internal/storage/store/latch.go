@@ -13,6 +13,7 @@ import (
 
 // latches is a shard's long calls.
 type latches struct {
+	shard       *Shard
 	byPartition map[string]*longCall
 	// waiting are parked until a latch ends, in the order in which they arrived.
 	waiting []waiter
@@ -39,9 +40,9 @@ func (h *latches) wait(w waiter) {
 
 // wakeWaiters hands back the short calls, and then the first long one of each partition that is free.
 // That one takes the latch or ends, and either way the next is woken after it.
-func (s *Shard) wakeWaiters() {
+func (h *latches) wakeWaiters() {
 	var short, long []Call
-	h, woken := &s.latches, map[string]bool{}
+	woken := map[string]bool{}
 	h.waiting = slices.DeleteFunc(h.waiting, func(w waiter) bool {
 		switch {
 		case w.long == nil:
@@ -54,31 +55,31 @@ func (s *Shard) wakeWaiters() {
 		return true
 	})
 	if len(short)+len(long) > 0 {
-		s.handBack(append(short, long...), true)
+		h.shard.parking.handBack(append(short, long...), true)
 	}
 }
 
-func (s *Shard) latchOn(partition []byte) *longCall {
-	if len(s.latches.byPartition) == 0 {
+func (h *latches) on(partition []byte) *longCall {
+	if len(h.byPartition) == 0 {
 		return nil
 	}
-	return s.latches.byPartition[string(partition)]
+	return h.byPartition[string(partition)]
 }
 
-// isLatched reports whether a long call of the head relies on a key staying as it is.
-func (s *Shard) isLatched(partition, key []byte) bool {
-	latch := s.latchOn(partition)
+// covers reports whether a long call of the head relies on a key staying as it is.
+func (h *latches) covers(partition, key []byte) bool {
+	latch := h.on(partition)
 	return latch != nil && !latch.read && latch.span.Has(key)
 }
 
-// latchedByAnother reports whether a commit's effects would change what a long write has seen.
-func (s *Shard) latchedByAnother(v *view, result *txn.Result) bool {
-	latch := s.latchOn(v.partition.Name)
+// wouldChange reports whether a commit's effects would change what a long write has seen.
+func (h *latches) wouldChange(v *view, result *txn.Result) bool {
+	latch := h.on(v.partition.Name)
 	return latch != nil && !v.hasLatch && !latch.read && latch.span.ChangedBy(result)
 }
 
-// awaitLatch parks a call until a latch ends. It keeps no memory and nothing that it has read, and so no generation.
-func (s *Shard) awaitLatch(call *Call, r *request, fetched *fetch) {
+// await parks a call until a latch ends. It keeps no memory and nothing that it has read, and so no generation.
+func (h *latches) await(call *Call, r *request, fetched *fetch) {
 	if call.Lease().Held() > 0 || fetched != nil {
 		if call.thwarted && call.long == nil {
 			call.long = new(longCall)
@@ -86,83 +87,83 @@ func (s *Shard) awaitLatch(call *Call, r *request, fetched *fetch) {
 		call.thwarted = true
 	}
 	call.Lease().Release()
-	s.latches.wait(waiter{s.keep(call, r, newFetch(nil, 0)), string(r.Partition)})
+	h.wait(waiter{h.shard.parking.keep(call, r, newFetch(nil, 0)), string(r.Partition)})
 	if call.long.hasTurn() {
 		// The end of its own latch wakes it.
-		s.endLatch(call.long)
+		h.end(call.long)
 	}
 }
 
-func (s *Shard) beginLatch(l *longCall, r *request) {
+func (h *latches) begin(l *longCall, r *request) {
 	read := r.Kind == wire.KindRead
 	*l = longCall{partition: string(r.Partition), read: read && !r.Queued, span: txn.SpanOf(r.ops, read).Clone()}
-	s.enterLatch(l)
+	h.enter(l)
 }
 
 // keepTurn follows the end of a latch that its call will need again.
-func (s *Shard) keepTurn(l *longCall, r *request) {
-	if s.latchOn(r.Partition) == nil {
+func (h *latches) keepTurn(l *longCall, r *request) {
+	if h.on(r.Partition) == nil {
 		*l = longCall{partition: string(r.Partition), idle: true}
-		s.enterLatch(l)
+		h.enter(l)
 	}
 }
 
-func (s *Shard) enterLatch(l *longCall) {
-	if s.latches.byPartition == nil {
-		s.latches.byPartition = map[string]*longCall{}
+func (h *latches) enter(l *longCall) {
+	if h.byPartition == nil {
+		h.byPartition = map[string]*longCall{}
 	}
-	s.latches.byPartition[l.partition] = l
+	h.byPartition[l.partition] = l
 }
 
-// endLatch applies what the call has deferred. If the call runs again, it starts afresh.
-func (s *Shard) endLatch(l *longCall) {
-	defer s.wakeWaiters()
+// end applies what the call has deferred. If the call runs again, it starts afresh.
+func (h *latches) end(l *longCall) {
+	defer h.wakeWaiters()
 	if !l.hasTurn() {
 		return
 	}
-	h, partition, deferred := &s.latches, l.partition, l.deferred
+	partition, deferred := l.partition, l.deferred
 	delete(h.byPartition, partition)
 	*l, h.deferred = longCall{}, h.deferred-len(deferred)
-	if len(deferred) > 0 && s.usable() {
-		s.applyDeferred(partition, deferred)
+	if len(deferred) > 0 && h.shard.usable() {
+		h.applyDeferred(partition, deferred)
 	}
 	if h.draining && h.deferred == 0 {
 		h.draining = false
-		s.Wake()
+		h.shard.Wake()
 	}
 	if h.heldUp && h.deferred == 0 {
 		h.heldUp, h.restEnds = false, time.Now().Add(restAfterHoldUp)
-		time.AfterFunc(restAfterHoldUp, s.Wake)
+		time.AfterFunc(restAfterHoldUp, h.shard.Wake)
 	}
 }
 
 // endRest lets latches begin again, if the time has come.
-func (s *Shard) endRest() {
-	if h := &s.latches; !h.restEnds.IsZero() && !time.Now().Before(h.restEnds) {
+func (h *latches) endRest() {
+	if !h.restEnds.IsZero() && !time.Now().Before(h.restEnds) {
 		h.restEnds = time.Time{}
-		s.wakeWaiters()
+		h.wakeWaiters()
 	}
 }
 
-// breakLatches ends the latches that stand in the way of something that cannot wait.
-func (s *Shard) breakLatches(inTheWay func(*longCall) bool) {
-	for _, l := range s.latches.inOrder() {
+// breakIf ends the latches that stand in the way of something that cannot wait.
+func (h *latches) breakIf(inTheWay func(*longCall) bool) {
+	for _, l := range h.inOrder() {
 		if inTheWay(l) {
-			s.endLatch(l)
+			h.end(l)
 		}
 	}
 }
 
-// dropLatches ends all latches of a shard whose tables are of no further use.
-func (s *Shard) dropLatches() {
-	for _, l := range s.latches.inOrder() {
-		s.latches.deferred, l.deferred = s.latches.deferred-len(l.deferred), nil
-		s.endLatch(l)
+// drop ends all latches of a shard whose tables are of no further use.
+func (h *latches) drop() {
+	for _, l := range h.inOrder() {
+		h.deferred, l.deferred = h.deferred-len(l.deferred), nil
+		h.end(l)
 	}
-	for _, w := range s.latches.waiting {
-		s.handBack([]Call{w.Call}, true)
+	for _, w := range h.waiting {
+		h.shard.parking.handBack([]Call{w.Call}, true)
 	}
-	s.latches.waiting = nil
+	h.waiting = nil
 }
 
 // Latched shows visit the calls that wait for another's latch to end. visit must not call the shard.

@@ -38,7 +38,7 @@ func (s *Shard) checkLock(r *request, call *Call, read bool) error {
 	return lockedOut
 }
 
-func (x *execution) admitLockStep(s *record.LockStep) (done bool, _ error) {
+func (x *recordExecution) admitLockStep(s *record.LockStep) (done bool, _ error) {
 	state, pending := &x.overlay.Meta, x.newestPending()
 	if s.Act == record.OpenRestored && slices.Contains(state.Locks.Opened, s.Owner) {
 		return true, nil
@@ -83,7 +83,7 @@ func (x *execution) admitLockStep(s *record.LockStep) (done bool, _ error) {
 }
 
 // checkStepWritable lets a full disk stop a restore from beginning and from growing, but not from ending or freeing space.
-func (x *execution) checkStepWritable(s *record.LockStep, before record.Lock) error {
+func (x *recordExecution) checkStepWritable(s *record.LockStep, before record.Lock) error {
 	switch {
 	case x.overlay.Meta.Origin.Frozen:
 		return restriction(cluster.Frozen)
@@ -94,7 +94,7 @@ func (x *execution) checkStepWritable(s *record.LockStep, before record.Lock) er
 }
 
 // logPrelude logs what goes with the step, before it in the same entry. It returns what is left of the step.
-func (x *execution) logPrelude(s *record.LockStep) *record.LockStep {
+func (x *recordExecution) logPrelude(s *record.LockStep) *record.LockStep {
 	if s.Foreign > 0 && uint64(x.nextVersion()) < cluster.LeastHop(uint64(s.Foreign)) {
 		x.raiseVersions(cluster.Hop(uint64(s.Foreign), x.random()))
 	}
@@ -118,7 +118,7 @@ func (x *execution) logPrelude(s *record.LockStep) *record.LockStep {
 }
 
 // logReceipt dates one that has no version. Only a command that reads its own steps in the archive knows theirs.
-func (x *execution) logReceipt(s *record.LockStep, encoded []byte) {
+func (x *recordExecution) logReceipt(s *record.LockStep, encoded []byte) {
 	var r changes.Receipt
 	if json.Unmarshal(encoded, &r) == nil && r.Version == 0 {
 		r.Time, r.Version = int64(x.shardTime()), x.overlay.Meta.Version

@@ -62,15 +62,15 @@ func (l *longCall) hasLatch() bool { return l.hasTurn() && !l.idle }
 func (l *longCall) defers() bool { return len(l.deferred) > 0 }
 
 // resume gives the view of a call with a latch its progress. Another call gets errLatched if it must not run now.
-func (s *Shard) resume(call *Call, r *request, v *view) error {
-	switch latch := s.latchOn(v.partition.Name); {
+func (h *latches) resume(call *Call, r *request, v *view) error {
+	switch latch := h.on(v.partition.Name); {
 	case call.long.hasLatch():
 		v.hasLatch, v.progress = true, call.long.progress
-	case call.long != nil && (latch != nil && latch != call.long || s.latches.closed()), latch != nil && latch.defers():
+	case call.long != nil && (latch != nil && latch != call.long || h.closed()), latch != nil && latch.defers():
 		return errLatched
 	case call.long != nil:
 		// Taking the latch before it fetches anything, a call that has waited never fetches in vain.
-		s.beginLatch(call.long, r)
+		h.begin(call.long, r)
 		v.hasLatch = true
 	}
 	return nil

@@ -50,7 +50,7 @@ func (s slowly) runUntil(done func() bool) (runs int) {
 
 func (s slowly) start(request *wire.Request) {
 	s.run(callOf(request))
-	s.runUntil(func() bool { return s.latchOn(request.Partition) != nil || s.replies[request] != nil })
+	s.runUntil(func() bool { return s.latches.on(request.Partition) != nil || s.replies[request] != nil })
 }
 
 func (s slowly) finish(request *wire.Request) (o wire.Outcome, runs int) {
@@ -68,7 +68,7 @@ func (s slowly) atOnce(partition string, request *wire.Request) bool {
 }
 
 func (s slowly) commit(ops ...wire.Op) *wire.Request {
-	return commitAt(s.clock.Wall, 1<<40+uint64(len(s.replies))<<20+uint64(s.parkedCalls), ops...)
+	return commitAt(s.clock.Wall, 1<<40+uint64(len(s.replies))<<20+uint64(s.parking.calls), ops...)
 }
 
 func getOf(key []byte) *wire.Request { return readOf(wire.Op{Code: wire.OpGet, Key: key}) }
@@ -233,7 +233,7 @@ func TestAReadThatGivesWayInVainEnds(t *testing.T) {
 			comeAndGo()
 		}
 		// So a flush is always waiting.
-		s.mayFreeze()
+		s.latches.mayFreeze()
 		return s.replies[read] != nil
 	})
 	if runs > 3*alone {
@@ -255,7 +255,7 @@ func TestAReadOfSmallGuardsThatGivesWayEnds(t *testing.T) {
 		if s.latches.deferred == 0 {
 			s.apply(s.entriesOf(put("save", nil))[0])
 		}
-		s.mayFreeze()
+		s.latches.mayFreeze()
 		return s.replies[read] != nil
 	})
 	if runs > len(guards)/2 {
@@ -279,7 +279,7 @@ func TestAScanThatWaitsLetsTheEntriesThatWereHeldUpGoFirst(t *testing.T) {
 		}
 		return s.replies[first] != nil
 	})
-	if s.runUntil(func() bool { return s.latchOn(second.Partition) != nil }); time.Since(before) < restAfterHoldUp {
+	if s.runUntil(func() bool { return s.latches.on(second.Partition) != nil }); time.Since(before) < restAfterHoldUp {
 		t.Fatal("the next scan began at once")
 	}
 	s.finish(second)

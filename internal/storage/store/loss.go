@@ -134,7 +134,7 @@ type endOfCheck struct {
 	lost record.Loss
 }
 
-func (x *execution) admitEndOfCheck(e *endOfCheck) (done bool, _ error) {
+func (x *recordExecution) admitEndOfCheck(e *endOfCheck) (done bool, _ error) {
 	state := &x.overlay.Meta
 	if state.Lost != e.lost || x.hasNewLoss() || !x.takesCheck(state) {
 		return false, errors.New("the shard has changed during the check")

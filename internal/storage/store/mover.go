@@ -20,6 +20,7 @@ var errInDoubt = fmt.Errorf("the shard has yet to compare its ranges with the ot
 
 // mover is what a head knows of moves beside its meta. It ends with the head.
 type mover struct {
+	shard   *Shard
 	sending *sending
 	// abandoned is why the last move was given up.
 	abandoned string
@@ -84,8 +85,11 @@ func (s *Shard) Moving(tick bool) bool {
 		return false
 	}
 	return v.stirred || tick && (v.sending != nil || v.adopt || !s.applied.Moves.Idle() || s.inDoubt(&s.applied)) ||
-		v.sending.wantsPage(s.env.movePage()) && s.scanIsDue(v.sending.scan) || v.erasure != nil && v.erasedAt <= s.applied.Position.Seq && s.scanIsDue(v.erasure)
+		v.sending.wantsPage(s.env.movePage()) && s.mover.scanIsDue(v.sending.scan) || v.erasure != nil && v.erasedAt <= s.applied.Position.Seq && s.mover.scanIsDue(v.erasure)
 }
+
+// moveExecution makes the entry of ExecuteMove.
+type moveExecution struct{ execution }
 
 // ExecuteMove is Execute for moves. now.Heard has their messages.
 func (s *Shard) ExecuteMove(now Now) (p Proposal) {
@@ -93,7 +97,7 @@ func (s *Shard) ExecuteMove(now Now) (p Proposal) {
 	if !s.usable() {
 		return p
 	}
-	x := execution{Shard: s, scratch: takeScratch(), now: now}
+	x := moveExecution{execution{Shard: s, scratch: takeScratch(), now: now}}
 	defer x.release()
 	x.begin()
 	if x.noteLoss() {
@@ -114,7 +118,7 @@ func (s *Shard) ExecuteMove(now Now) (p Proposal) {
 		x.tendArrival()
 		x.tendErasure()
 	} else {
-		x.abandon("the shard is closed")
+		x.mover.abandon("the shard is closed")
 		s.mover.erasure = nil
 	}
 	if x.payload != nil || len(s.mover.letters) > 0 {
@@ -124,7 +128,7 @@ func (s *Shard) ExecuteMove(now Now) (p Proposal) {
 }
 
 // decodeMoves comes before the entry's first record, since messages may raise its time.
-func (x *execution) decodeMoves() (heard []record.Move) {
+func (x *moveExecution) decodeMoves() (heard []record.Move) {
 	for _, encoded := range x.now.Heard {
 		var m record.Move
 		if m.Parse(encoded) == nil && m.To == x.ID && m.From != x.ID {
@@ -136,13 +140,13 @@ func (x *execution) decodeMoves() (heard []record.Move) {
 }
 
 // mayMove holds back a move that a rebuild has forgotten or a loss has brought back, until the service knows of it.
-func (x *execution) mayMove() bool {
+func (x *moveExecution) mayMove() bool {
 	state := &x.overlay.Meta
 	known := x.marked || state.Moves.In == nil && state.Moves.Out == nil
 	return known && !x.inDoubt(state) && !x.accessIn(state).LacksRestore()
 }
 
-func (x *execution) hearMove(m *record.Move) {
+func (x *moveExecution) hearMove(m *record.Move) {
 	switch {
 	case m.Verb == move.Ask:
 		x.hearAsk(&m.Message)
@@ -155,14 +159,14 @@ func (x *execution) hearMove(m *record.Move) {
 }
 
 // post sends a message once the entry has committed.
-func (x *execution) post(m move.Message, repeated bool) {
+func (x *moveExecution) post(m move.Message, repeated bool) {
 	m.From, m.Time, m.Doubt, m.Base = x.ID, int64(x.header.Time), x.doubt, x.overlay.Meta.Base()
 	x.mover.letters = append(x.mover.letters, move.Letter{To: m.To, Body: m.Append(nil), Repeated: repeated})
 }
 
 // forward is the only way of a message while the maps name the former owner, which lasts for as long as the service
 // is away. It does so once, so that none goes to and fro while a range has no owner.
-func (x *execution) forward(m *cross.Message, to cluster.ShardID) {
+func (x *callExecution) forward(m *cross.Message, to cluster.ShardID) {
 	if !m.Forwarded && x.shardCount > 0 {
 		m.Forwarded = true
 		x.mover.letters = append(x.mover.letters, move.Letter{To: to, Body: m.Append(nil), Repeated: m.Repeated})
@@ -177,7 +181,7 @@ func (x *execution) finishWithLetters() Proposal {
 }
 
 // postIfDue sends messages that belong together, and plans their repeat.
-func (x *execution) postIfDue(r *repeat, messages ...move.Message) {
+func (x *moveExecution) postIfDue(r *repeat, messages ...move.Message) {
 	if x.now.Mono < r.due {
 		return
 	}
@@ -195,7 +199,7 @@ const reachSlack = 1 << 30
 
 // reaches reports whether a step that raises the versions may be logged. If not, it may be once this entry has committed.
 // A later head that lacks the step could otherwise not tell which versions this one has issued behind it.
-func (x *execution) reaches(step *record.Move) bool {
+func (x *moveExecution) reaches(step *record.Move) bool {
 	needed := max(step.Floor(), step.Highest)
 	if needed <= max(x.nextVersion(), x.applied.Moves.Reach) {
 		return true
@@ -206,7 +210,7 @@ func (x *execution) reaches(step *record.Move) bool {
 	return false
 }
 
-func (x *execution) logMove(m move.Message) {
+func (x *moveExecution) logMove(m move.Message) {
 	if m.Verb != move.Erase && m.Verb != move.Erased {
 		x.mover.decidedAt = x.now.At.Seq
 	}
@@ -218,10 +222,10 @@ func (x *execution) logMove(m move.Message) {
 	}
 }
 
-func (x *execution) owners() cluster.Owners { return x.ownersIn(&x.overlay.Meta) }
+func (x *moveExecution) owners() cluster.Owners { return x.ownersIn(&x.overlay.Meta) }
 
 // latestWord returns the highest Since that the shard's table has in a range.
-func (x *execution) latestWord(r cluster.HashRange) (since wire.Version) {
+func (x *moveExecution) latestWord(r cluster.HashRange) (since wire.Version) {
 	for _, o := range x.overlay.Meta.Ranges {
 		if o.Overlaps(r) {
 			since = max(since, wire.Version(o.Since))
@@ -231,13 +235,13 @@ func (x *execution) latestWord(r cluster.HashRange) (since wire.Version) {
 }
 
 // isLitter reports whether the rows that the shard has of another's partition will never be its own. A move brings them anew.
-func (x *execution) isLitter(partition []byte) bool {
+func (x *callExecution) isLitter(partition []byte) bool {
 	h, state := cluster.HashOfBytes(partition), &x.overlay.Meta.Moves
 	return x.shardCount > 0 && (state.In == nil || !state.In.Has(h)) && (state.Out == nil || !state.Out.Has(h))
 }
 
 // tendErasure has one page under way at a time, so that a trade never waits in the chain behind more.
-func (x *execution) tendErasure() {
+func (x *moveExecution) tendErasure() {
 	v, litter := &x.mover, x.overlay.Meta.Moves.Litter
 	if len(litter) == 0 || x.now.Shortage.State >= cluster.DiskExhausted {
 		v.erasure = nil
@@ -249,7 +253,7 @@ func (x *execution) tendErasure() {
 	if v.erasedAt > x.applied.Position.Seq {
 		return
 	}
-	if changes := x.takePage(v.erasure); len(changes) > 0 {
+	if changes := x.mover.takePage(v.erasure); len(changes) > 0 {
 		x.logMove(move.Message{Verb: move.Erase, Body: changes})
 		v.erasedAt = x.now.At.Seq
 	}

@@ -31,7 +31,7 @@ type rangeScan struct {
 }
 
 // newScan finds all that the head has executed so far. Expiring IDs come first, since those that a flush adds meanwhile are sent twice.
-func (x *execution) newScan(ranges []cluster.HashRange, erasing bool) *rangeScan {
+func (x *moveExecution) newScan(ranges []cluster.HashRange, erasing bool) *rangeScan {
 	c := &rangeScan{ranges: ranges, erasing: erasing, after: x.now.At.Seq - 1, left: []engine.KeySpan{engine.SpanOf(rows.Data, rows.Data), engine.SpanOf(record.SpaceNamed, record.SpaceNamed)}}
 	if x.payload != nil {
 		c.after++
@@ -45,27 +45,27 @@ func (x *execution) newScan(ranges []cluster.HashRange, erasing bool) *rangeScan
 func (c *rangeScan) finished() bool { return len(c.left) == 0 }
 
 // scanIsDue reports whether takePage has something to do.
-func (s *Shard) scanIsDue(c *rangeScan) bool {
+func (v *mover) scanIsDue(c *rangeScan) bool {
 	switch {
 	case c.page != nil:
-		return c.page.Done.Load() && (s.latches.deferred == 0 || !s.latches.draining)
-	case s.durable.Seq < c.after:
-		return c.after <= s.applied.Position.Seq && !c.flushAsked
+		return c.page.Done.Load() && (v.shard.latches.deferred == 0 || !v.shard.latches.draining)
+	case v.shard.durable.Seq < c.after:
+		return c.after <= v.shard.applied.Position.Seq && !c.flushAsked
 	}
 	return !c.finished()
 }
 
 // takePage returns the changes of a page, or else has one read. Memory then has all that the disk has lacked at the read.
-func (s *Shard) takePage(c *rangeScan) (changes []byte) {
+func (v *mover) takePage(c *rangeScan) (changes []byte) {
 	switch p := c.page; {
-	case !s.scanIsDue(c):
-	case s.durable.Seq < c.after:
+	case !v.scanIsDue(c):
+	case v.shard.durable.Seq < c.after:
 		c.flushAsked = true
-		s.Flush()
-	case p == nil || p.Base < s.released:
-		c.page = &engine.RangePage{Base: s.flushed, Void: s.applied.VoidIDs(), Left: slices.Clone(c.left)}
-		s.Database().ReadRangePage(c.page, c.ranges, c.erasing, s.env.movePage())
-	case s.mayFreeze():
+		v.shard.Flush()
+	case p == nil || p.Base < v.shard.released:
+		c.page = &engine.RangePage{Base: v.shard.flushed, Void: v.shard.applied.VoidIDs(), Left: slices.Clone(c.left)}
+		v.shard.Database().ReadRangePage(c.page, c.ranges, c.erasing, v.shard.env.movePage())
+	case v.shard.latches.mayFreeze():
 		c.left, c.page = p.Left, nil
 		return p.Changes
 	}
@@ -73,20 +73,20 @@ func (s *Shard) takePage(c *rangeScan) (changes []byte) {
 }
 
 // isOutdated reports whether the head has changed a row since a page has read it. No changes may be deferred.
-func (s *Shard) isOutdated(c *record.MovedChange) bool {
+func (v *mover) isOutdated(c *record.MovedChange) bool {
 	if c.Space == record.SpaceTimely {
 		return false
 	}
 	k, newest := c.Key(), c.Value
-	if executed := s.overlay.Get(&k); executed != nil {
+	if executed := v.shard.overlay.Get(&k); executed != nil {
 		newest = *executed
-	} else if !s.rows.Get(&k, c.Space == record.SpaceNamed, &newest) && s.rows.Hides(&k, c.Value.Version) {
+	} else if !v.shard.rows.Get(&k, c.Space == record.SpaceNamed, &newest) && v.shard.rows.Hides(&k, c.Value.Version) {
 		return true
 	}
 	if c.Space == record.SpaceNamed {
 		// A refusal has no version, and its ID may have been forgotten and used again.
 		return newest.Kind == wire.Missing || newest.Version != c.Value.Version || newest.Deadline != c.Value.Deadline || !bytes.Equal(newest.Bytes, c.Value.Bytes)
 	}
-	_, hidden := s.overlay.Hiding(c.Partition, c.Name, c.Value.Version)
+	_, hidden := v.shard.overlay.Hiding(c.Partition, c.Name, c.Value.Version)
 	return newest.Kind == wire.Missing || newest.Version != c.Value.Version || hidden
 }

@@ -62,7 +62,7 @@ func (s *Shard) BeginMove(r cluster.HashRange, to cluster.ShardID) error {
 	case r.First > r.Last || to == s.ID || int(to) >= s.shardCount:
 		return fmt.Errorf("shard %d knows no other shard %d that could take %v", s.ID, to, r)
 	}
-	if err := s.checkSource(&s.applied, r); err != nil {
+	if err := s.mover.checkSource(&s.applied, r); err != nil {
 		return err
 	}
 	s.mover.sending, s.mover.abandoned, s.mover.stirred = &sending{Message: move.Message{To: to, HashRange: r}}, "", true
@@ -70,31 +70,31 @@ func (s *Shard) BeginMove(r cluster.HashRange, to cluster.ShardID) error {
 }
 
 // CancelMove gives up a move that has not come to its release.
-func (s *Shard) CancelMove() { s.abandon("it was cancelled") }
+func (s *Shard) CancelMove() { s.mover.abandon("it was cancelled") }
 
-func (s *Shard) abandon(why string) {
-	if s.mover.sending != nil {
-		s.mover.sending, s.mover.abandoned = nil, why
+func (v *mover) abandon(why string) {
+	if v.sending != nil {
+		v.sending, v.abandoned = nil, why
 	}
 }
 
-func (s *Shard) checkSource(state *record.Meta, r cluster.HashRange) error {
-	if access := s.accessIn(state); access != cluster.Unrestricted {
+func (v *mover) checkSource(state *record.Meta, r cluster.HashRange) error {
+	if access := v.shard.accessIn(state); access != cluster.Unrestricted {
 		return restriction(access)
 	}
-	if s.inDoubt(state) {
+	if v.shard.inDoubt(state) {
 		return errInDoubt
 	}
-	if err := s.RequireChecked(); err != nil {
+	if err := v.shard.RequireChecked(); err != nil {
 		return err
 	}
-	parts := s.ownersIn(state).RangesOf(s.ID, r)
+	parts := v.shard.ownersIn(state).RangesOf(v.shard.ID, r)
 	for i, next := 0, r.First; i < len(parts) && parts[i].First == next; i++ {
 		if next = parts[i].Last + 1; parts[i].Last == r.Last {
 			return nil
 		}
 	}
-	return fmt.Errorf("shard %d does not own all of %v", s.ID, r)
+	return fmt.Errorf("shard %d does not own all of %v", v.shard.ID, r)
 }
 
 // follow takes the changes of a record that the head has executed. Holds and decisions go with the release.
@@ -137,7 +137,7 @@ func (w *sending) answered(now time.Duration) {
 	w.awaited, w.refusal, w.repeat.trip = nil, "", min(trip, cmp.Or(w.repeat.trip+w.repeat.trip/4, trip))
 }
 
-func (x *execution) hearAsSource(m *move.Message) {
+func (x *moveExecution) hearAsSource(m *move.Message) {
 	w, out := x.mover.sending, x.overlay.Meta.Moves.Out
 	if w != nil && w.Nonce == m.Nonce && w.awaited != nil && w.scan == nil {
 		switch m.Verb {
@@ -162,7 +162,7 @@ func (x *execution) hearAsSource(m *move.Message) {
 	case m.Verb == move.Refusal && live:
 		w.refusal = string(m.Body)
 	case m.Verb == move.Lacking && live:
-		x.abandon("the target has lost its copy")
+		x.mover.abandon("the target has lost its copy")
 	case m.Verb == move.Acquired && out.IsAbout(m), m.Verb == move.Lacking && out.IsAbout(m) && x.latestWord(out.HashRange) > out.Version:
 		x.logMove(out.Answer(move.Acquired))
 	case m.Verb == move.Lacking && out.IsAbout(m) && m.Query == x.mover.query && m.Query != 0:
@@ -175,7 +175,7 @@ func (x *execution) hearAsSource(m *move.Message) {
 	}
 }
 
-func (x *execution) tendSending() {
+func (x *moveExecution) tendSending() {
 	w, state := x.mover.sending, &x.overlay.Meta
 	if w == nil {
 		return
@@ -187,19 +187,19 @@ func (x *execution) tendSending() {
 		x.await(w, offer)
 	}
 	if err := x.checkSending(w); err != nil {
-		x.abandon(err.Error())
+		x.mover.abandon(err.Error())
 		return
 	}
 	if w.wantsPage(x.env.movePage()) {
-		_ = record.EachMoved(x.takePage(w.scan), func(c *record.MovedChange) {
-			if !x.isOutdated(c) {
+		_ = record.EachMoved(x.mover.takePage(w.scan), func(c *record.MovedChange) {
+			if !x.mover.isOutdated(c) {
 				w.add(c)
 			}
 		})
 	}
 	switch {
 	case w.awaited != nil:
-	case w.closing && x.mayChangeRanges() && x.tryRelease(w):
+	case w.closing && x.mover.mayChangeRanges() && x.tryRelease(w):
 		return
 	case w.scan.finished() || w.size >= x.env.movePage()/2:
 		x.sendPiece(w)
@@ -209,7 +209,7 @@ func (x *execution) tendSending() {
 	x.postIfDue(&w.repeat, *w.awaited)
 }
 
-func (x *execution) checkSending(w *sending) error {
+func (x *moveExecution) checkSending(w *sending) error {
 	switch {
 	case w.size > mostBacklog:
 		return fmt.Errorf("shard %d has not kept up with the range's writes", w.To)
@@ -220,14 +220,14 @@ func (x *execution) checkSending(w *sending) error {
 	case x.overlay.Meta.Feed.On() && !w.withFeed:
 		return errors.New("the change feed was turned on")
 	}
-	return x.checkSource(&x.overlay.Meta, w.HashRange)
+	return x.mover.checkSource(&x.overlay.Meta, w.HashRange)
 }
 
-func (x *execution) await(w *sending, m move.Message) {
+func (x *moveExecution) await(w *sending, m move.Message) {
 	w.awaited, w.askedAt, w.repeat = &m, x.now.Mono, repeat{trip: w.repeat.trip}
 }
 
-func (x *execution) sendPiece(w *sending) {
+func (x *moveExecution) sendPiece(w *sending) {
 	piece := w.Message
 	if piece.Verb = move.Piece; len(w.backlog) > 0 {
 		piece.Body = w.backlog[0]
@@ -242,7 +242,7 @@ func (x *execution) sendPiece(w *sending) {
 }
 
 // tryRelease follows an answer of the target, which is so known to be up. It waits while each piece still halves the backlog.
-func (x *execution) tryRelease(w *sending) bool {
+func (x *moveExecution) tryRelease(w *sending) bool {
 	pending := x.crossHead().Within(w.HashRange)
 	shrinking := w.size > x.env.movePage() && (2*w.size < w.lastPiece || len(w.backlog) > 1)
 	if shrinking || w.size+pending.Size() > mostReleased || x.now.Shortage.State >= cluster.DiskExhausted {
@@ -257,7 +257,7 @@ func (x *execution) tryRelease(w *sending) bool {
 	return true
 }
 
-func (x *execution) tendDeparture() {
+func (x *moveExecution) tendDeparture() {
 	out := x.overlay.Meta.Moves.Out
 	if out == nil {
 		return

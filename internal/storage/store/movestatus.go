@@ -34,11 +34,11 @@ func (s *Shard) MoveStatus() MoveStatus {
 	if in := state.In; in != nil {
 		status.Receiving = &cluster.Ownership{HashRange: in.HashRange, Shard: in.From}
 	}
-	if out := s.departure(); out != nil {
+	if out := s.mover.departure(); out != nil {
 		status.Sending = &cluster.Ownership{HashRange: out.HashRange, Shard: out.To}
 	} else if w := v.sending; w != nil {
 		status.Sending, status.Sent, status.Obstacle = &cluster.Ownership{HashRange: w.HashRange, Shard: w.To}, w.sent, w.refusal
-		if w.refusal == "" && !s.mayChangeRanges() {
+		if w.refusal == "" && !s.mover.mayChangeRanges() {
 			status.Obstacle = "the membership service has yet to record the move"
 		}
 	}
@@ -49,11 +49,11 @@ func (s *Shard) MoveStatus() MoveStatus {
 }
 
 // departure returns the release that the target may lack, whether or not it is applied.
-func (s *Shard) departure() *move.Message {
-	if s.applied.Moves.Out == nil && s.overlay.Unapplied() > 0 {
-		return s.overlay.Meta.Moves.Out
+func (v *mover) departure() *move.Message {
+	if v.shard.applied.Moves.Out == nil && v.shard.overlay.Unapplied() > 0 {
+		return v.shard.overlay.Meta.Moves.Out
 	}
-	return s.applied.Moves.Out
+	return v.shard.applied.Moves.Out
 }
 
 // Spell returns what a leading head must report of its moves, or zero.
@@ -74,4 +74,6 @@ func (s *Shard) Spell() cluster.Spell {
 }
 
 // mayChangeRanges reports whether the service has recorded the present spell, and so would notice a loss in it.
-func (s *Shard) mayChangeRanges() bool { return s.spell.Moving() && s.spell == s.recordedSpell }
+func (v *mover) mayChangeRanges() bool {
+	return v.shard.spell.Moving() && v.shard.spell == v.shard.recordedSpell
+}

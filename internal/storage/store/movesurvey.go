@@ -17,7 +17,7 @@ func (s *Shard) OpenLostRanges() {
 func (s *Shard) Forfeited() cluster.RangeTable { return s.applied.Moves.Forfeited }
 
 // hearAsk is for a closed shard too, or two of them would wait for each other.
-func (x *execution) hearAsk(m *move.Message) {
+func (x *moveExecution) hearAsk(m *move.Message) {
 	state := &x.overlay.Meta
 	// The asker's lost history may have released this copy's range, and an Acquire of that may still come.
 	if in := state.Moves.In; in != nil && in.From == m.From && in.Doubt < m.Doubt && !in.IsAbout(m) {
@@ -32,16 +32,16 @@ func (x *execution) hearAsk(m *move.Message) {
 	x.post(table, true)
 }
 
-func (x *execution) hearTable(m *move.Message) {
+func (x *moveExecution) hearTable(m *move.Message) {
 	if v := &x.mover; v.survey != nil && v.survey.Take(m) {
 		v.ask = repeat{}
 	}
 }
 
-func (x *execution) tendSurvey() {
+func (x *moveExecution) tendSurvey() {
 	v, state := &x.mover, &x.overlay.Meta
 	doubted := x.inDoubt(state)
-	if !doubted && !v.adopt || v.adopt && !x.mayChangeRanges() || x.accessIn(state).LacksRestore() || x.doubt == cluster.EndlessDoubt {
+	if !doubted && !v.adopt || v.adopt && !x.mover.mayChangeRanges() || x.accessIn(state).LacksRestore() || x.doubt == cluster.EndlessDoubt {
 		return
 	}
 	if v.survey == nil {
@@ -71,7 +71,7 @@ func (x *execution) tendSurvey() {
 }
 
 // conclude logs a survey's result. A shard that is not in doubt only adopts: its ranges may have moved since the others have answered.
-func (x *execution) conclude(end move.Message, doubted bool) {
+func (x *moveExecution) conclude(end move.Message, doubted bool) {
 	v, owners := &x.mover, x.owners()
 	state := &x.overlay.Meta
 	steps := v.survey.Conclude(owners, &state.Moves, v.adopt)

@@ -8,7 +8,7 @@ import (
 	"example.com/catena/internal/storage/store/record"
 )
 
-func (x *execution) hearAsTarget(step *record.Move) {
+func (x *moveExecution) hearAsTarget(step *record.Move) {
 	m, in := &step.Message, x.overlay.Meta.Moves.In
 	switch {
 	case m.Verb == move.Offer && in != nil && in.Nonce == m.Nonce:
@@ -31,13 +31,13 @@ func (x *execution) hearAsTarget(step *record.Move) {
 	}
 }
 
-func (x *execution) refuse(m *move.Message, why error) {
+func (x *moveExecution) refuse(m *move.Message, why error) {
 	refusal := m.Answer(move.Refusal)
 	refusal.Body = []byte(why.Error())
 	x.post(refusal, true)
 }
 
-func (x *execution) checkOffer(m *move.Message) error {
+func (x *moveExecution) checkOffer(m *move.Message) error {
 	switch state := &x.overlay.Meta; {
 	case state.Origin.Frozen:
 		return restriction(cluster.Frozen)
@@ -54,7 +54,7 @@ func (x *execution) checkOffer(m *move.Message) error {
 }
 
 // checkRoomForCopy leaves the room of a low disk to the clients' writes.
-func (x *execution) checkRoomForCopy() error {
+func (x *moveExecution) checkRoomForCopy() error {
 	if short := x.now.Shortage; short.State >= cluster.DiskLow {
 		return fmt.Errorf("the disk of node %s is %v; add space or a node", short.Node, short.State)
 	}
@@ -62,7 +62,7 @@ func (x *execution) checkRoomForCopy() error {
 }
 
 // hearAcquire is stopped by no freeze and no full disk, since the range has no owner.
-func (x *execution) hearAcquire(step *record.Move, in *move.Message) {
+func (x *moveExecution) hearAcquire(step *record.Move, in *move.Message) {
 	m := &step.Message
 	answer := m.Answer(move.Acquired)
 	switch {
@@ -82,7 +82,7 @@ func (x *execution) hearAcquire(step *record.Move, in *move.Message) {
 	x.post(answer, x.payload == nil)
 }
 
-func (x *execution) tendArrival() {
+func (x *moveExecution) tendArrival() {
 	if offer := x.mover.offered; offer != nil {
 		// The range has no owner while an Acquire waits, so its versions are provided for now.
 		acquire := record.Move{Message: *offer}
@@ -90,7 +90,7 @@ func (x *execution) tendArrival() {
 		if err := x.checkOffer(offer); err != nil {
 			x.refuse(offer, err)
 			x.mover.offered = nil
-		} else if x.reaches(&acquire) && x.mayChangeRanges() {
+		} else if x.reaches(&acquire) && x.mover.mayChangeRanges() {
 			x.logMove(*offer)
 			x.mover.offered, x.mover.have = nil, repeat{}
 		}

@@ -45,7 +45,7 @@ type heldOverdue []byte
 func (heldOverdue) Error() string { return "a key that is overdue is held" }
 
 // queueForExpiry has a call wait for the holds on such a key, as if it wrote that.
-func (x *execution) queueForExpiry(r *request, key []byte) error {
+func (x *callExecution) queueForExpiry(r *request, key []byte) error {
 	x.uses = append(x.uses.Of(r.ops), cross.Use{Mode: cross.Writes, Key: key})
 	return x.queue(r)
 }
@@ -57,7 +57,7 @@ func (v *view) passOver(name []byte, value *wire.Value) error {
 		return errDue
 	case v.shard.isHeld(v.partition.Name, name):
 		return heldOverdue(name)
-	case !v.hasLatch && v.shard.isLatched(v.partition.Name, name):
+	case !v.hasLatch && v.shard.latches.covers(v.partition.Name, name):
 		return errLatched
 	}
 	*value, v.met, v.progress.Spoiled = wire.Value{}, append(v.met, name), true
@@ -95,17 +95,17 @@ func (s *Shard) Arrears() Arrears {
 			first = first.Earlier(w.gathered)
 		}
 	}
-	return Arrears{overdue.Earlier(first).Earlier(s.rows.NextDeadline()), overdue, s.heldArrears(overdue)}
+	return Arrears{overdue.Earlier(first).Earlier(s.rows.NextDeadline()), overdue, s.expiries.heldArrears(overdue)}
 }
 
-func (s *Shard) heldArrears(overdue wire.Deadline) map[cluster.Hash]wire.Deadline {
-	w := s.expiries.sweep
+func (e *expiries) heldArrears(overdue wire.Deadline) map[cluster.Hash]wire.Deadline {
+	w := e.sweep
 	if w == nil {
 		return nil
 	}
 	held := map[cluster.Hash]wire.Deadline{}
 	for _, b := range w.kept {
-		if partition := wire.PartitionOf(b.request); !b.ofID && b.first.Before(overdue) && s.newestPending().Lock(partition) == nil {
+		if partition := wire.PartitionOf(b.request); !b.ofID && b.first.Before(overdue) && e.shard.newestPending().Lock(partition) == nil {
 			hash := cluster.HashOfBytes(partition)
 			held[hash] = held[hash].Earlier(b.first)
 		}

@@ -146,7 +146,7 @@ func TestAGetWaitsForALatchOnItsOverdueKey(t *testing.T) {
 		}
 	}
 	r.execute([]Call{{Request: queued(readOf(wire.Op{Code: wire.OpCount})).Append(nil)}}, keep)
-	for r.latchOn([]byte("p")) == nil {
+	for r.latches.on([]byte("p")) == nil {
 		r.execute(r.awaitWarmed(), keep)
 	}
 	r.wait(2 * time.Second)

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/wire"
@@ -22,47 +23,62 @@ const (
 	keptParking = 128
 )
 
+// parking has the calls that wait for the disk, for memory or for a long call, until Warmed hands them back.
+type parking struct {
+	shard        *Shard
+	calls, bytes int
+	// byPartition counts the calls of each partition.
+	byPartition map[fair.Key]int
+	// batch has the calls of the current batch that wait to be handed to the pool.
+	batch []Call
+	// warmed is the only part that other goroutines use.
+	warmed struct {
+		sync.Mutex
+		groups [][]Call
+	}
+}
+
 // Parked returns how many calls wait for the disk, for memory or for a long call, and the bytes
 // that they hold outside the ledger. The caller bounds them, by refusing new calls.
-func (s *Shard) Parked() (calls, bytes int) { return s.parkedCalls, s.parkedBytes }
+func (s *Shard) Parked() (calls, bytes int) { return s.parking.calls, s.parking.bytes }
 
 // ParkedPartitions counts the partitions that have such calls.
-func (s *Shard) ParkedPartitions() int { return len(s.parkedBy) }
+func (s *Shard) ParkedPartitions() int { return len(s.parking.byPartition) }
 
 // HasParked reports whether a partition has any.
-func (s *Shard) HasParked(partition fair.Key) bool { return s.parkedBy[partition] > 0 }
+func (s *Shard) HasParked(partition fair.Key) bool { return s.parking.byPartition[partition] > 0 }
 
 // validFetch returns what was read for a call, unless memory has since let go of changes that the read may lack.
-func (s *Shard) validFetch(call *Call) *fetch {
+func (q *parking) validFetch(call *Call) *fetch {
 	f := call.fetch
-	if f == nil || f.db != s.Database() || s.hasLapsed(f) {
+	if f == nil || f.db != q.shard.Database() || q.hasLapsed(f) {
 		return nil
 	}
-	if e := f.expiring; e != nil && e.Void.Through(f.partition) != s.applied.VoidIDs().Through(f.partition) {
+	if e := f.expiring; e != nil && e.Void.Through(f.partition) != q.shard.applied.VoidIDs().Through(f.partition) {
 		return nil
 	}
 	return f
 }
 
-func (s *Shard) hasLapsed(f *fetch) bool {
-	return f != nil && f.db == s.Database() && f.base < s.released
+func (q *parking) hasLapsed(f *fetch) bool {
+	return f != nil && f.db == q.shard.Database() && f.base < q.shard.released
 }
 
 // park lists all that the call may need and memory lacks, so that one trip to
 // the disk is enough. What earlier trips read is kept, so each makes progress.
-func (s *Shard) park(call *Call, r *request, v *view) error {
+func (q *parking) park(call *Call, r *request, v *view) error {
 	if v.fetch != nil && v.fetch.size > maxFetch {
 		if err := v.makeRoom(); err != nil {
 			return err
 		}
 	}
 	if v.fetch == nil {
-		v.fetch = newFetch(s.Database(), s.flushed)
+		v.fetch = newFetch(q.shard.Database(), q.shard.flushed)
 	}
 	f := v.fetch
 	f.ownsRequest = call.fetch != nil
 	// A short call may need several trips for one run. A long one keeps what each has gained.
-	f.repeats = s.hasLapsed(call.fetch) || f.repeats && call.long == nil
+	f.repeats = q.hasLapsed(call.fetch) || f.repeats && call.long == nil
 	f.partition, f.replied = f.keep(r.Partition), v.replied
 	v.dropDeadPages()
 	if v.lackingValue != nil {
@@ -83,12 +99,12 @@ func (s *Shard) park(call *Call, r *request, v *view) error {
 		f.pages = slices.Insert(f.pages, f.pagesRead, p)
 	}
 
-	s.parking = append(s.parking, s.keep(call, r, f))
+	q.batch = append(q.batch, q.keep(call, r, f))
 	return nil
 }
 
 // keep counts a call as parked, and returns the copy of it that Warmed is to hand back.
-func (s *Shard) keep(call *Call, r *request, f *fetch) Call {
+func (q *parking) keep(call *Call, r *request, f *fetch) Call {
 	parked := *call
 	if parked.fetch = f; call.fetch == nil {
 		f.request = append(f.request, call.Request...)
@@ -96,11 +112,11 @@ func (s *Shard) keep(call *Call, r *request, f *fetch) Call {
 	}
 	f.trips++
 	f.charge, f.key = callOverhead+len(call.Request), fair.KeyOf(r.Partition)
-	s.parkedCalls++
-	s.parkedBytes += f.charge
-	s.parkedBy[f.key]++
+	q.calls++
+	q.bytes += f.charge
+	q.byPartition[f.key]++
 	if f.db != nil {
-		s.pins[f.base]++
+		q.shard.pins[f.base]++
 	}
 	return parked
 }
@@ -195,16 +211,16 @@ func (v *view) want(space rows.Space, name []byte, content bool) {
 	f.rows = append(f.rows, fetchedRow{key: k, content: content})
 }
 
-// dispatchParked hands the batch's parked calls to the pool.
-func (s *Shard) dispatchParked() {
-	if len(s.parking) == 0 {
+// dispatch hands the batch's parked calls to the pool.
+func (q *parking) dispatch() {
+	if len(q.batch) == 0 {
 		return
 	}
-	d := s.Database()
-	size := min(max(len(s.parking)/groupsInBatch, leastGroup), largestGroup)
-	for group := range slices.Chunk(slices.Clone(s.parking), size) {
+	d := q.shard.Database()
+	size := min(max(len(q.batch)/groupsInBatch, leastGroup), largestGroup)
+	for group := range slices.Chunk(slices.Clone(q.batch), size) {
 		if !d.Enter() {
-			s.handBack(group, false)
+			q.handBack(group, false)
 			continue
 		}
 		d.Start(engine.Fetches, func() {
@@ -213,43 +229,43 @@ func (s *Shard) dispatchParked() {
 			if err != nil {
 				d.Fail(err)
 			}
-			s.handBack(group, err == nil)
+			q.handBack(group, err == nil)
 		})
 	}
-	clear(s.parking)
-	if s.parking = s.parking[:0]; cap(s.parking) > keptParking {
-		s.parking = nil
+	clear(q.batch)
+	if q.batch = q.batch[:0]; cap(q.batch) > keptParking {
+		q.batch = nil
 	}
 }
 
 // handBack makes calls ready for Warmed, from any goroutine.
-func (s *Shard) handBack(calls []Call, fetched bool) {
+func (q *parking) handBack(calls []Call, fetched bool) {
 	for i := range calls {
 		calls[i].fetch.failed = !fetched || calls[i].lacksMemory()
 	}
-	s.warmed.Lock()
-	first := len(s.warmed.groups) == 0
-	s.warmed.groups = append(s.warmed.groups, calls)
-	s.warmed.Unlock()
+	q.warmed.Lock()
+	first := len(q.warmed.groups) == 0
+	q.warmed.groups = append(q.warmed.groups, calls)
+	q.warmed.Unlock()
 	if first {
-		s.Wake()
+		q.shard.Wake()
 	}
 }
 
 // Warmed returns the parked calls that are ready to be passed to Execute or
 // Read again, once, or to Forget. After the next Poll they may have to be parked anew.
 func (s *Shard) Warmed() []Call {
-	s.warmed.Lock()
-	calls := slices.Concat(s.warmed.groups...)
-	clear(s.warmed.groups)
-	s.warmed.groups = s.warmed.groups[:0]
-	s.warmed.Unlock()
+	s.parking.warmed.Lock()
+	calls := slices.Concat(s.parking.warmed.groups...)
+	clear(s.parking.warmed.groups)
+	s.parking.warmed.groups = s.parking.warmed.groups[:0]
+	s.parking.warmed.Unlock()
 	for i := range calls {
 		f := calls[i].fetch
-		s.parkedCalls--
-		s.parkedBytes -= f.charge
-		if s.parkedBy[f.key]--; s.parkedBy[f.key] == 0 {
-			delete(s.parkedBy, f.key)
+		s.parking.calls--
+		s.parking.bytes -= f.charge
+		if s.parking.byPartition[f.key]--; s.parking.byPartition[f.key] == 0 {
+			delete(s.parking.byPartition, f.key)
 		}
 		if f.db != s.Database() {
 			continue
@@ -260,7 +276,7 @@ func (s *Shard) Warmed() []Call {
 		if f.failed {
 			f.db = nil
 		} else if s.usable() {
-			s.cache(f)
+			s.parking.cache(f)
 		}
 	}
 	if len(calls) > 0 && s.usable() {
@@ -268,20 +284,20 @@ func (s *Shard) Warmed() []Call {
 			s.Wake()
 		}
 	}
-	return s.takeErrands(s.takeSweeps(calls))
+	return s.takeErrands(s.expiries.takeSweeps(calls))
 }
 
 // cache keeps what a fetch read, for later calls.
-func (s *Shard) cache(f *fetch) {
+func (q *parking) cache(f *fetch) {
 	for i := range f.rows {
 		row := &f.rows[i]
 		// An unseen ID is about to be recorded, and a huge value would push out too much.
 		unseen := row.key.Space == record.SpaceNamed && row.value.Kind == wire.Missing
-		if !row.partial && !unseen && int64(len(row.value.Bytes)) < s.env.Memory.Limit/16 {
-			s.rows.Fill(&row.key, &row.value, s.env.Memory.Short())
+		if !row.partial && !unseen && int64(len(row.value.Bytes)) < q.shard.env.Memory.Limit/16 {
+			q.shard.rows.Fill(&row.key, &row.value, q.shard.env.Memory.Short())
 		}
 	}
 	if e := f.expiring; e != nil {
-		s.ids.Learn(e.EmptyFrom, e.EmptyUntil, s.clock)
+		q.shard.ids.Learn(e.EmptyFrom, e.EmptyUntil, q.shard.clock)
 	}
 }

@@ -15,7 +15,7 @@ import (
 func (s *Shard) Origin() record.Origin { return s.applied.Origin }
 
 // logEarliest gives that time a record of its own. It returns the rest of the step.
-func (x *execution) logEarliest(b record.BeginRestore) record.Record {
+func (x *recordExecution) logEarliest(b record.BeginRestore) record.Record {
 	if x.overlay.Meta.Origin.Stage == record.Empty || x.overlay.Meta.Origin.Restores(b.Backup) {
 		x.leaveBehind(b.Earliest)
 		if x.noteLoss(); x.overlay.Meta.Origin.Stage == record.Empty && (b.Lost != 0 || x.overlay.Meta.Lost != record.Loss{}) {
@@ -28,7 +28,7 @@ func (x *execution) logEarliest(b record.BeginRestore) record.Record {
 
 // load stores rows that have been checked. Their versions are out of order, which the table allows because each key comes once.
 func (s *Shard) load(loaded []byte) (failed error) {
-	s.breakLatches(func(*longCall) bool { return true })
+	s.latches.breakIf(func(*longCall) bool { return true })
 	var encoded []byte
 	err := record.EachRow(loaded, func(r *record.Row) {
 		if r.IsPending() {
@@ -57,7 +57,7 @@ func (s *Shard) loadExpiringID(buffer, partition, id, verdict []byte) []byte {
 }
 
 // admitReplay keeps the shard a leap above its source, which may have jumped since the backup, and may do so again after its last record here.
-func (x *execution) admitReplay(p *record.Replay) (done bool, _ error) {
+func (x *recordExecution) admitReplay(p *record.Replay) (done bool, _ error) {
 	if m := &x.overlay.Meta; p.Count > 0 && m.Origin.Restores(p.Backup) && uint64(m.Version) < cluster.LeastLeap(uint64(p.Version)) {
 		x.raiseVersions(cluster.Leap(uint64(p.Version), x.random()))
 	}
@@ -66,7 +66,7 @@ func (x *execution) admitReplay(p *record.Replay) (done bool, _ error) {
 
 // replay stores the records of the Replay that has just been read.
 func (s *Shard) replay(p *record.Replay) (failed error) {
-	s.breakLatches(func(*longCall) bool { return true })
+	s.latches.breakIf(func(*longCall) bool { return true })
 	var encoded []byte
 	local := s.applied.Version - wire.Version(p.Count)
 	err := changes.Each(p.Records, func(r *changes.Record) {

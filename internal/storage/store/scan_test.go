@@ -115,7 +115,7 @@ type scanWork struct {
 
 func (r *replica) scanWork(op wire.Op) (w scanWork) {
 	calls := []Call{callOf(readOf(op))}
-	for r.Read(calls, func(*Call, []byte) {}); r.parkedCalls > 0; r.Read(calls, func(*Call, []byte) {}) {
+	for r.Read(calls, func(*Call, []byte) {}); r.parking.calls > 0; r.Read(calls, func(*Call, []byte) {}) {
 		calls = r.awaitWarmed()
 		f := calls[0].fetch
 		if len(f.pages) == 0 {

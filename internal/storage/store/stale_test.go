@@ -27,7 +27,7 @@ func TestAReadGoesOnGivingWayAfterItHasLostACheapDigest(t *testing.T) {
 			}
 		}
 		longest = max(longest, waited)
-		s.mayFreeze()
+		s.latches.mayFreeze()
 		return s.replies[read] != nil
 	})
 	if o, _ := s.finish(read); o.Status != wire.Applied || longest > 2*runs/costly {

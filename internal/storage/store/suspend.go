@@ -19,17 +19,17 @@ func isPassing(err error) bool {
 }
 
 // suspend parks a call whose run has ended with a passing error.
-func (s *Shard) suspend(w *scratch, call *Call, r *request, why error) error {
+func (q *parking) suspend(w *scratch, call *Call, r *request, why error) error {
 	// Its guests' keys are held meanwhile, and nothing bounds how often a call is parked. A long one has progress to show.
 	if t := call.turn; t != nil && t.Expired && (!w.view.hasLatch || w.view.progress.Spoiled) {
 		return errHeld
 	}
 	if errors.Is(why, errNoMemory) {
-		s.awaitMemory(call, r)
+		q.awaitMemory(call, r)
 		return nil
 	}
 	if errors.Is(why, errWaits) {
-		s.sleep(call)
+		q.shard.sleep(call)
 		return nil
 	}
 	v, cold := &w.view, errors.Is(why, errCold)
@@ -38,15 +38,15 @@ func (s *Shard) suspend(w *scratch, call *Call, r *request, why error) error {
 	}
 	if !v.hasLatch && v.isLong() && !errors.Is(why, errLatched) {
 		call.long = new(longCall)
-		if s.latchOn(r.Partition) == nil && !s.latches.closed() {
-			s.beginLatch(call.long, r)
+		if q.shard.latches.on(r.Partition) == nil && !q.shard.latches.closed() {
+			q.shard.latches.begin(call.long, r)
 			v.hasLatch = true
 		} else {
 			why = errLatched
 		}
 	}
 	if errors.Is(why, errLatched) {
-		s.awaitLatch(call, r, v.fetch)
+		q.shard.latches.await(call, r, v.fetch)
 		return nil
 	}
 	if v.inTheWay() {
@@ -55,23 +55,23 @@ func (s *Shard) suspend(w *scratch, call *Call, r *request, why error) error {
 	if v.hasLatch && v.progress.Spoiled && !call.long.progress.Spoiled {
 		// It may have millions of keys to clear, and no write need wait for that.
 		call.long.span = txn.Span{}
-		s.wakeWaiters()
+		q.shard.latches.wakeWaiters()
 	}
 	if v.hasLatch {
 		// The progress has the reply so far.
 		call.long.progress, v.replied, w.reply = v.progress, v.progress.ReplySize(), nil
 		v.dropPassedPages(r.ops)
 		// What it has read keeps all later generations in memory. It has progress to show for that, so it can read anew.
-		if v.advanced && v.fetch != nil && v.fetch.base < s.flushed {
+		if v.advanced && v.fetch != nil && v.fetch.base < q.shard.flushed {
 			v.fetch, cold = nil, false
 		}
 	}
 	if cold {
-		return s.park(call, r, v)
+		return q.park(call, r, v)
 	}
 	if v.fetch == nil {
-		v.fetch = newFetch(s.Database(), s.flushed)
+		v.fetch = newFetch(q.shard.Database(), q.shard.flushed)
 	}
-	s.handBack([]Call{s.keep(call, r, v.fetch)}, true)
+	q.handBack([]Call{q.keep(call, r, v.fetch)}, true)
 	return nil
 }

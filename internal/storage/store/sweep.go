@@ -28,6 +28,7 @@ const (
 
 // expiries is what every replica knows of its index.
 type expiries struct {
+	shard *Shard
 	// first is no later than any item, and zero if there has been none.
 	first wire.Deadline
 	// swept is the highest Swept since the last freeze.
@@ -84,46 +85,45 @@ func (c *Call) batch() *sweepBatch {
 }
 
 // findDeadlines learns where the index of a database that has just been opened begins.
-func (s *Shard) findDeadlines(r engine.Reader) error {
+func (e *expiries) findDeadlines(r engine.Reader) error {
 	_, first, err := engine.ReadDeadlines(r, engine.IndexItem{}, nothingDue, 0)
-	s.expiries.first = first.At
+	e.first = first.At
 	return err
 }
 
 // releaseDeadlines comes before the release of the oldest generation, whose rows are then found only by the index.
-func (s *Shard) releaseDeadlines() {
-	first, untaken := s.rows.OldestDeadlines()
-	e := &s.expiries
+func (e *expiries) releaseDeadlines() {
+	first, untaken := e.shard.rows.OldestDeadlines()
 	if e.first = e.first.Earlier(first); e.sweep != nil {
 		e.sweep.rewind = e.sweep.rewind.Earlier(untaken)
 	}
 }
 
 // endSweep forgets all progress, since the expiries that it has led to may be lost.
-func (s *Shard) endSweep() {
-	w := s.expiries.sweep
+func (e *expiries) endSweep() {
+	w := e.sweep
 	if w == nil {
 		return
 	}
-	s.expiries.sweep = nil
+	e.sweep = nil
 	for i := range w.ready {
-		s.Forget(&w.ready[i])
+		e.shard.Forget(&w.ready[i])
 	}
-	if s.usable() {
-		s.rows.Requeue()
+	if e.shard.usable() {
+		e.shard.rows.Requeue()
 	}
 }
 
 // takeSweeps removes the sweep's own from calls that were parked.
-func (s *Shard) takeSweeps(calls []Call) []Call {
+func (e *expiries) takeSweeps(calls []Call) []Call {
 	return slices.DeleteFunc(calls, func(call Call) bool {
 		b := call.batch()
 		switch {
 		case b == nil:
-		case b.sweep == s.expiries.sweep:
+		case b.sweep == e.sweep:
 			b.sweep.ready = append(b.sweep.ready, call)
 		default:
-			s.Forget(&call)
+			e.shard.Forget(&call)
 		}
 		return b != nil
 	})
@@ -136,22 +136,22 @@ func (s *Shard) Sweeping() bool {
 		return false
 	}
 	due := s.timing.due
-	return len(w.ready) > 0 || s.mayGather(w) && (w.page != nil && w.page.Done.Load() || s.rows.NextDeadline().Before(due))
+	return len(w.ready) > 0 || s.expiries.mayGather(w) && (w.page != nil && w.page.Done.Load() || s.rows.NextDeadline().Before(due))
 }
 
 // mayGather sets the sweep's pace. With one page under way at a time, a trade never waits in the chain behind more.
 // But each deadline that is written is a debt, for which the sweep goes faster. So no load makes keys faster than they go.
-func (s *Shard) mayGather(w *sweep) bool {
-	return w.running == 0 && (w.logged <= s.applied.Position.Seq || s.debt(w) >= sweepPage) && s.timing.due != nothingDue
+func (e *expiries) mayGather(w *sweep) bool {
+	return w.running == 0 && (w.logged <= e.shard.applied.Position.Seq || e.debt(w) >= sweepPage) && e.shard.timing.due != nothingDue
 }
 
-func (s *Shard) debt(w *sweep) uint64 { return s.rows.TimersMade() - w.paid }
+func (e *expiries) debt(w *sweep) uint64 { return e.shard.rows.TimersMade() - w.paid }
 
 // sweep takes one step.
-func (x *execution) sweep() {
+func (x *callExecution) sweep() {
 	e, due := &x.expiries, x.timing.due
 	if w := e.sweep; w != nil && w.foreign != 0 && !slices.Equal(w.ranges, x.overlay.Meta.Ranges) {
-		x.endSweep()
+		x.expiries.endSweep()
 	}
 	if e.sweep == nil {
 		if !e.first.Earlier(x.rows.NextDeadline()).Before(due) {
@@ -160,7 +160,7 @@ func (x *execution) sweep() {
 		e.sweep = &sweep{cursor: engine.IndexItem{At: e.first}, trimmedAt: x.now.Mono, paid: x.rows.TimersMade()}
 	}
 	w := e.sweep
-	if x.mayGather(w) {
+	if x.expiries.mayGather(w) {
 		x.trimIndex(w)
 		x.gatherDue(w)
 	}
@@ -173,9 +173,9 @@ func (x *execution) sweep() {
 }
 
 // gatherDue begins the next batches, and reads ahead.
-func (x *execution) gatherDue(w *sweep) {
+func (x *callExecution) gatherDue(w *sweep) {
 	var items []engine.IndexItem
-	most := int(min(sweepPage+x.debt(w), mostSwept))
+	most := int(min(sweepPage+x.expiries.debt(w), mostSwept))
 	if p := w.page; p != nil && p.Done.Load() {
 		items, w.cursor, w.page = p.Items, p.Next, nil
 	}
@@ -190,7 +190,7 @@ func (x *execution) gatherDue(w *sweep) {
 	w.untrimmed = w.untrimmed || len(items) > 0 || x.rows.NextDeadline().Before(x.timing.due)
 	x.rows.TakeDue(x.timing.due, most, func(row []byte, at wire.Deadline) { items = append(items, engine.IndexItem{At: at, Row: row}) })
 	// A sweep that has caught up saves nothing for later.
-	if w.paid += min(x.debt(w), uint64(max(len(items)-sweepPage, 0))); w.page == nil && !x.rows.NextDeadline().Before(x.timing.due) {
+	if w.paid += min(x.expiries.debt(w), uint64(max(len(items)-sweepPage, 0))); w.page == nil && !x.rows.NextDeadline().Before(x.timing.due) {
 		w.paid = x.rows.TimersMade()
 	}
 	w.gathered = 0
@@ -242,7 +242,7 @@ func (w *sweep) begin(batches []*sweepBatch) {
 }
 
 // runBatch leaves an empty reply if no key of the batch is still due.
-func (x *execution) runBatch(r *request) error {
+func (x *callExecution) runBatch(r *request) error {
 	// The clock may have gone back, or the shard been frozen, since the keys were found.
 	if !x.view.call.batch().last.Before(x.view.due) {
 		return errDue
@@ -260,7 +260,7 @@ func (x *execution) runBatch(r *request) error {
 	return nil
 }
 
-func (x *execution) endBatch(call *Call, reply []byte) {
+func (x *callExecution) endBatch(call *Call, reply []byte) {
 	b := call.batch()
 	w := b.sweep
 	w.running--
@@ -277,7 +277,7 @@ func (x *execution) endBatch(call *Call, reply []byte) {
 }
 
 // trimIndex logs how far the sweep has come. No batch may be running.
-func (x *execution) trimIndex(w *sweep) {
+func (x *callExecution) trimIndex(w *sweep) {
 	// Deferred changes have left the overlay, and have no timers yet. Nor have the rows of an incoming piece.
 	if !w.untrimmed || x.overlay.Meta.Moves.In != nil || x.now.Mono-w.trimmedAt < sweptEvery || x.latches.deferred > 0 {
 		return

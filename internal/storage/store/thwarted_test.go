@@ -59,7 +59,7 @@ func (s inTurns) end(long *wire.Request) {
 
 // takeTurn sends a long commit, and runs it until it or another call has the partition's turn.
 func (s inTurns) takeTurn(long *wire.Request) {
-	for s.run(callOf(long)); s.latchOn(long.Partition) == nil; {
+	for s.run(callOf(long)); s.latches.on(long.Partition) == nil; {
 		s.runOnly(long)
 	}
 }

@@ -26,7 +26,7 @@ var splitByLoss = declined((&wire.Outcome{
 }).Append(nil))
 
 // lifeOf is for a part that its home has sent at a time. The home records the ID within seconds of that.
-func (x *execution) lifeOf(r *request, sent int64) (life cross.Life) {
+func (x *callExecution) lifeOf(r *request, sent int64) (life cross.Life) {
 	if len(r.Name) == 0 {
 		return life
 	} else if r.undated() {
@@ -39,7 +39,7 @@ func (x *execution) lifeOf(r *request, sent int64) (life cross.Life) {
 }
 
 // leaveTrace goes with a settlement. The trace outlasts every call that begins before the ID's end.
-func (x *execution) leaveTrace(held *cross.Hold) {
+func (x *callExecution) leaveTrace(held *cross.Hold) {
 	if !held.Changes() {
 		return
 	}
@@ -53,7 +53,7 @@ func (x *execution) leaveTrace(held *cross.Hold) {
 }
 
 // checkTrace turns a part away if this guest has applied one of a call that the home has lost.
-func (x *execution) checkTrace(r *request, m *cross.Message) error {
+func (x *callExecution) checkTrace(r *request, m *cross.Message) error {
 	if r.Kind == wire.KindRead {
 		return nil
 	}

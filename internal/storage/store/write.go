@@ -9,7 +9,7 @@ import (
 )
 
 // run judges any call in the head's queue, and leaves its reply in x.reply.
-func (x *execution) run(r *request) error {
+func (x *callExecution) run(r *request) error {
 	if call := x.view.call; call.isErrand() {
 		return x.runErrand(r, call.turn.Errand)
 	} else if r.Queued {
@@ -60,7 +60,7 @@ func (x *execution) run(r *request) error {
 }
 
 // runFirst is for the answers that give an ID its outcome.
-func (x *execution) runFirst(r *request, answer ids.Answer) error {
+func (x *callExecution) runFirst(r *request, answer ids.Answer) error {
 	switch err := x.checkWritable(r); {
 	case err != nil:
 		return err
@@ -81,7 +81,7 @@ func (x *execution) runFirst(r *request, answer ids.Answer) error {
 		x.reply = result.Outcome.Append(x.reply[:0])
 		return nil
 	}
-	if x.latchedByAnother(&x.view, result) {
+	if x.latches.wouldChange(&x.view, result) {
 		return errLatched
 	}
 	// A move makes an entry that is larger than its request.
@@ -98,12 +98,12 @@ func (x *execution) runFirst(r *request, answer ids.Answer) error {
 	return nil
 }
 
-func (x *execution) isPastWindow(r *request) bool {
+func (x *callExecution) isPastWindow(r *request) bool {
 	return len(r.Name) == 0 && ids.Millis(r.Expiring.Millis()) < x.overlay.Meta.Horizon.Edge
 }
 
 // checkWritable returns why the shard may record nothing of a request now, or nil.
-func (x *execution) checkWritable(r *request) error {
+func (x *callExecution) checkWritable(r *request) error {
 	switch {
 	case x.overlay.Meta.Origin.Frozen:
 		return restriction(cluster.Frozen)
@@ -114,7 +114,7 @@ func (x *execution) checkWritable(r *request) error {
 }
 
 // commit runs a request's guards and operations. moved is set if it spans and applies.
-func (x *execution) commit(r *request) (result *txn.Result, moved [][]byte, err error) {
+func (x *callExecution) commit(r *request) (result *txn.Result, moved [][]byte, err error) {
 	if r.Spans {
 		return x.commitWhole(r)
 	}
@@ -125,7 +125,7 @@ func (x *execution) commit(r *request) (result *txn.Result, moved [][]byte, err 
 }
 
 // record makes an outcome final.
-func (x *execution) record(r *request, result *txn.Result) {
+func (x *callExecution) record(r *request, result *txn.Result) {
 	x.start()
 	space, name := r.id()
 	x.reply = record.AppendFullVerdict(x.reply[:0], &r.Request, r.all, &result.Outcome, x.stampFor(r))
