@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"example.com/catena/internal/storage/store/engine"
 )
 
 // Each spell of errors begins at another read of a start. That start may fail, or find the database damaged.
@@ -30,7 +32,7 @@ func TestReadErrorsAtAStartLeaveNoVerdict(t *testing.T) {
 				}
 				return nil
 			}))
-			e := must(NewEnv(Options{FS: fs, Memory: 8 << 20, Fatal: func(error) {}}))
+			e := must(NewEnv(engine.Options{FS: fs, Memory: 8 << 20, Fatal: func(error) {}}))
 			if e.SetShards(1); e.Expect(dir, 2) == nil {
 				if s, err := e.Open(dir, 0, func() {}); err == nil {
 					if s.Durable().Seq < 2 {
@@ -45,7 +47,7 @@ func TestReadErrorsAtAStartLeaveNoVerdict(t *testing.T) {
 			check(t, sound.Expect(dir, 2))
 			r := openReplica(t, sound, dir)
 			if r.Damaged() || string(r.get("b").Bytes) != "b" {
-				mark, _ := os.ReadFile(filepath.Join(dir, "db-1", damagedFile))
+				mark, _ := os.ReadFile(filepath.Join(dir, "db-1", engine.DamagedFile))
 				t.Errorf("after %d errors from read %d on, the database is damaged: %s", length, first, mark)
 			}
 			check(t, r.Close())

@@ -32,8 +32,8 @@ const (
 	FirstFormatFile = FormatPrefix + "1"
 	// TaggedFormatFile is its name in one whose meta may have tagged fields, which release 0.5.0 would take for damage.
 	TaggedFormatFile = FormatPrefix + "3"
-	// damagedFile is in a database's folder if it cannot be trusted, and says why.
-	damagedFile = "damaged"
+	// DamagedFile is in a database's folder if it cannot be trusted, and says why.
+	DamagedFile = "damaged"
 )
 
 // randomText matches what rand.Text returns.
@@ -46,7 +46,7 @@ var (
 	// The copies of releases before 0.4.0 name no purpose.
 	scratchFolders = owned.Matching(scratchPrefix + `([a-z]+-)?` + randomText)
 	erasedFolders  = owned.Matching(erasedPrefix + randomText)
-	databaseFiles  = owned.Matching(disk.FilePattern + `|(` + FormatPrefix + owned.Decimal + `|` + damagedFile + `)(` + regexp.QuoteMeta(durable.TempSuffix) + `)?`)
+	databaseFiles  = owned.Matching(disk.FilePattern + `|(` + FormatPrefix + owned.Decimal + `|` + DamagedFile + `)(` + regexp.QuoteMeta(durable.TempSuffix) + `)?`)
 )
 
 func (e *Env) databaseDir(shardDir string, number int) string {
@@ -73,7 +73,7 @@ func (e *Env) judge(dir string) (disk.Mode, error) {
 	if err != nil {
 		return 0, err
 	}
-	if slices.Contains(names, damagedFile) {
+	if slices.Contains(names, DamagedFile) {
 		return 0, fmt.Errorf("it was found damaged before: %w", disk.ErrCorrupt)
 	}
 	if slices.Contains(names, formatFile) || slices.Contains(names, FirstFormatFile) || slices.Contains(names, TaggedFormatFile) {
@@ -132,7 +132,7 @@ func (e *Env) markDamaged(dir string, cause error) error {
 	if durable.Unreadable(cause) {
 		return nil
 	}
-	return durable.ReplaceFile(e.FS, e.FS.PathJoin(dir, damagedFile), []byte(cause.Error()+"\n"))
+	return durable.ReplaceFile(e.FS, e.FS.PathJoin(dir, DamagedFile), []byte(cause.Error()+"\n"))
 }
 
 func (e *Env) markComplete(dir string) error {
