@@ -112,6 +112,7 @@ func (j *Status) explainRecovery(s *shard, e *Explanation) {
 		return
 	case noDisk:
 		e.note("every member of the last open epoch has lost its disk: %s", e.waitFor(j.nodesOf(s.record.LastOpen)...))
+		e.note("if their logs show read errors, mend the storage, and the shard opens by itself")
 	case rolledBack:
 		e.note("the members' disks are older than writes that were committed")
 	case gap:
