@@ -108,7 +108,7 @@ Busy nodes [keep a loop on each core](seats.md), which shortens their waits and 
 
 At 95,000/s a trade takes 72 to 79 µs of CPU, against 55 to 62. The files take 3.0 times the live data of 1.5 GB a node, against 2.6 to 2.7, since a busy node keeps [spare files](../docs/disk-space.md#spare-files).
 
-**With `--trades-per-save 8`,** an earlier build of this release, without [the lane](../docs/background-work.md#the-lane), ran likewise on another host.
+**With `--trades-per-save 8`,** an earlier build of this release, without [the lane](../docs/background-work.md#the-turnstile), ran likewise on another host.
 
 | Trades/s | 0.5.0 | That build |
 |---|---|---|

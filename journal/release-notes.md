@@ -23,7 +23,7 @@
 - In an [overload](../docs/memory.md#overload), saves and reads no longer push trades out, and the Go client sheds the surplus before it is sent.
 - A weak node is no longer [replaced as slow](../docs/failures-in-detail.md#slow-nodes) during a bulk load, and an overload lets no faulty one back in.
 - **Saves are [sent ahead](../docs/background-work.md#bulk-writes) of their commit,** after `catena upgrade`, so trades no longer wait for their syncs. Their pace follows a rise in all calls at once.
-- **Background writes [take turns](../docs/background-work.md#the-lane) at the disk,** so the log's syncs wait behind less. A busy node keeps up to 1.5 GiB of spare files, and uses more of `--memory` to collect garbage less often.
+- **Background writes [take turns](../docs/background-work.md#the-turnstile) at the disk,** so the log's syncs wait behind less. A busy node keeps up to 1.5 GiB of spare files, and uses more of `--memory` to collect garbage less often.
 - A busy node makes far less garbage, above all while calls queue, so its p99 is shorter.
 - A busy node keeps collecting dead saves, and takes fewer new ones while it is behind.
 - The simulator runs the real store and transactions, and mixes the programs of two levels.

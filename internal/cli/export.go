@@ -50,7 +50,7 @@ func (c *exportCommand) Run(ctx context.Context, console *Console) error {
 	var keys int64
 	export := func(out io.Writer) error {
 		return c.withHeads(ctx, func(heads *control.Cluster) (err error) {
-			keys, err = jsonl.Export(ctx, heads, out, jsonl.ExportOptions{Partition: partition, IDs: c.IDs, Marked: c.File == "-", Progress: console.Err})
+			keys, err = jsonl.Export(ctx, heads, out, jsonl.ExportOptions{Partition: partition, IDs: c.IDs, Bookended: c.File == "-", Progress: console.Err})
 			return err
 		})
 	}

@@ -58,8 +58,8 @@ type answer struct {
 	cost int
 }
 
-// ticket is a call in progress. It has space for the answer, which saves allocations.
-type ticket struct {
+// openCall is a call in progress. It has space for the answer, which saves allocations.
+type openCall struct {
 	exchange *exchange
 	index    uint64
 	cost     int
@@ -84,7 +84,7 @@ func (x *exchange) start(ctx context.Context, b *batch) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	for _, encoded := range b.calls {
-		t := &ticket{exchange: x, index: x.started, cost: costOf(encoded)}
+		t := &openCall{exchange: x, index: x.started, cost: costOf(encoded)}
 		x.started++
 		call, err := b.decode(encoded, w)
 		if err == nil {
@@ -134,7 +134,7 @@ func within(ctx context.Context, deadline time.Time) context.Context {
 	return &timed{ctx, deadline}
 }
 
-func (t *ticket) run(ctx context.Context, call *api.Call, txn *catena.Txn) {
+func (t *openCall) run(ctx context.Context, call *api.Call, txn *catena.Txn) {
 	x := t.exchange
 	switch request := call.GetRequest().(type) {
 	case *api.Call_Commit:
@@ -160,7 +160,7 @@ func (t *ticket) run(ctx context.Context, call *api.Call, txn *catena.Txn) {
 }
 
 // admitCommit finds room for any answer beforehand, since the commit cannot be made again for want of it.
-func (t *ticket) admitCommit(ctx context.Context, req *api.CommitRequest) error {
+func (t *openCall) admitCommit(ctx context.Context, req *api.CommitRequest) error {
 	gets := 0
 	for _, op := range req.GetOps() {
 		if op.GetGet() {
@@ -174,7 +174,7 @@ func (t *ticket) admitCommit(ctx context.Context, req *api.CommitRequest) error 
 }
 
 // resolve learns the number of counters and gets only from the answer.
-func (t *ticket) resolve(ctx context.Context, req *api.ResolveRequest) {
+func (t *openCall) resolve(ctx context.Context, req *api.ResolveRequest) {
 	result, err := t.exchange.service.resolve(ctx, req)
 	if err == nil && t.grow(0, len(result.Counters)*counterSize+gotSize(len(result.Values))) != nil {
 		result, err = catena.Result{}, noRoom(catena.Unknown, errOutcomeLeftOut)
@@ -183,7 +183,7 @@ func (t *ticket) resolve(ctx context.Context, req *api.ResolveRequest) {
 }
 
 // admit gives the call its place in a line, and room for an answer of that size.
-func (t *ticket) admit(ctx context.Context, req request, size int) error {
+func (t *openCall) admit(ctx context.Context, req request, size int) error {
 	x := t.exchange
 	to := x.service.lines.targetFor(req)
 	x.mu.Lock()
@@ -217,7 +217,7 @@ func (x *exchange) inReply(size int) int {
 
 // startRead takes the bytes that the call has for its answer already. If they are too few and the node has no more, it
 // waits for them and reads again, as a single read does. Only one call waits at a time, since it may then get the overdraft.
-func (t *ticket) startRead(ctx context.Context, req *api.ReadRequest, prepaid int) {
+func (t *openCall) startRead(ctx context.Context, req *api.ReadRequest, prepaid int) {
 	if err := t.admit(ctx, req, 0); err != nil {
 		t.read(failedRead(noRoom(catena.Retryable, err)))
 		return
@@ -240,7 +240,7 @@ func (t *ticket) startRead(ctx context.Context, req *api.ReadRequest, prepaid in
 			x.mu.Lock()
 			t.leaveLocked(catena.Applied)
 			x.mu.Unlock()
-			again := &ticket{exchange: x, index: t.index, cost: t.cost}
+			again := &openCall{exchange: x, index: t.index, cost: t.cost}
 			granted := again.awaitMemory(ctx, lacking)
 			if x.awaitsMemory.Store(false); granted {
 				again.startRead(ctx, req, prepaid+lacking)
@@ -251,7 +251,7 @@ func (t *ticket) startRead(ctx context.Context, req *api.ReadRequest, prepaid in
 	})
 }
 
-func (t *ticket) awaitMemory(ctx context.Context, n int) bool {
+func (t *openCall) awaitMemory(ctx context.Context, n int) bool {
 	x := t.exchange
 	c, lease := x.claim, x.claim.memory.GatewayLarge.Lease()
 	if !c.awaitFor(ctx, &lease, n) {
@@ -265,7 +265,7 @@ func (t *ticket) awaitMemory(ctx context.Context, n int) bool {
 }
 
 // grow gives the call n more bytes and room for an answer of that size, unless the answers that wait already have the exchange's share.
-func (t *ticket) grow(n, size int) error {
+func (t *openCall) grow(n, size int) error {
 	x := t.exchange
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -279,7 +279,7 @@ func (t *ticket) grow(n, size int) error {
 	return nil
 }
 
-func (t *ticket) written(result catena.Result, err error) {
+func (t *openCall) written(result catena.Result, err error) {
 	if r := CommitResponse(result, t.exchange.claim.doubt(err)); err == nil {
 		t.applied.Applied, t.answer.Result = r, &t.applied
 	} else {
@@ -288,7 +288,7 @@ func (t *ticket) written(result catena.Result, err error) {
 	t.end()
 }
 
-func (t *ticket) read(r *api.ReadResponse) {
+func (t *openCall) read(r *api.ReadResponse) {
 	if r.Outcome == api.Outcome_APPLIED {
 		t.answer.Result = &api.Answer_Snapshot{Snapshot: r}
 	} else {
@@ -297,9 +297,9 @@ func (t *ticket) read(r *api.ReadResponse) {
 	t.end()
 }
 
-func (t *ticket) fail(f *api.CallFailure) { t.answer.Result = &api.Answer_Failure{Failure: f} }
+func (t *openCall) fail(f *api.CallFailure) { t.answer.Result = &api.Answer_Failure{Failure: f} }
 
-func (t *ticket) end() {
+func (t *openCall) end() {
 	x, outcome := t.exchange, catena.Applied
 	if f := t.answer.GetFailure(); f != nil {
 		outcome = catena.Outcome(f.GetOutcome())
@@ -314,7 +314,7 @@ func (t *ticket) end() {
 	}
 }
 
-func (t *ticket) leaveLocked(outcome catena.Outcome) {
+func (t *openCall) leaveLocked(outcome catena.Outcome) {
 	if t.place.leave(outcome); t.place.line != nil {
 		t.exchange.waiting.remove(t.place.target, t.queued, isAnswer(outcome))
 	}

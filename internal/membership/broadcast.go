@@ -16,9 +16,9 @@ import (
 // A repair needs only a few bytes for each node that it concerns, and those go
 // out at once as previews. The whole map is for clients, and after a large
 // failure its copies for all nodes are hundreds of megabytes. So nodes queue
-// for it: in a quick lane while clients ask them for the map, and otherwise in
+// for it: on a quick track while clients ask them for the map, and otherwise on
 // one that is too slow to compete with anything. A node asks anew for each update
-// in the quick lane, so that updates cannot pile up in the socket of a busy one,
+// on the quick track, so that updates cannot pile up in the socket of a busy one,
 // ahead of its previews.
 const (
 	// The rates are in bytes a second. The quick one is half of a link of one gigabit.
@@ -27,24 +27,24 @@ const (
 	mapBurst  = 4 << 20
 	// FrameCost is what a frame costs besides its bytes: its packets, and the node's next request.
 	FrameCost = 16 << 10
-	// An update serves the slow lane for this long, however the map changes
+	// An update serves the slow track for this long, however the map changes
 	// meanwhile, so that nodes which are equally far share its encoding.
 	reuseFor = time.Second
 )
 
-// lane spaces updates out, first come first served.
-type lane struct {
-	// held is sent to by the stream that holds the lane.
+// track spaces updates out, first come first served.
+type track struct {
+	// held is sent to by the stream that holds the track.
 	held  chan struct{}
 	bytes *rate.Limiter
 }
 
-func newLane(bytesPerSecond rate.Limit) lane {
-	return lane{held: make(chan struct{}, 1), bytes: rate.NewLimiter(bytesPerSecond, mapBurst)}
+func newTrack(bytesPerSecond rate.Limit) track {
+	return track{held: make(chan struct{}, 1), bytes: rate.NewLimiter(bytesPerSecond, mapBurst)}
 }
 
-// take waits until the lane is free. It gives up when one of the channels is received from.
-func (l lane) take(closed, moved <-chan struct{}) bool {
+// take waits until the track is free. It gives up when one of the channels is received from.
+func (l track) take(closed, moved <-chan struct{}) bool {
 	select {
 	case l.held <- struct{}{}:
 		return true
@@ -54,8 +54,8 @@ func (l lane) take(closed, moved <-chan struct{}) bool {
 	return false
 }
 
-// end frees the lane once the frame has been paid for.
-func (l lane) end(frame []byte) {
+// end frees the track once the frame has been paid for.
+func (l track) end(frame []byte) {
 	if wait := l.bytes.ReserveN(time.Now(), min(len(frame)+FrameCost, mapBurst)).Delay(); wait > time.Millisecond {
 		time.AfterFunc(wait, func() { <-l.held })
 	} else {
@@ -92,17 +92,17 @@ func (s *service) sendUpdates(c *stream, closed <-chan struct{}) {
 		case <-c.stale:
 		}
 		s.mu.Lock()
-		due, lane := s.dueLocked(c), s.slow
+		due, track := s.dueLocked(c), s.slow
 		if c.audience {
-			lane = s.quick
+			track = s.quick
 		}
 		s.mu.Unlock()
 		if !due {
 			continue
 		}
-		if lane.take(closed, c.moved) {
+		if track.take(closed, c.moved) {
 			frame := s.nextUpdate(c)
-			if lane.end(frame); frame != nil && c.send(frame) != nil {
+			if track.end(frame); frame != nil && c.send(frame) != nil {
 				return
 			}
 		}

@@ -16,7 +16,7 @@ import (
 
 func TestTurnsAreGivenOneAtATimeAndPaidFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, closed := newLane(mapBurst), make(chan struct{})
+		l, closed := newTrack(mapBurst), make(chan struct{})
 		began := time.Now()
 		for range 3 {
 			if !l.take(closed, nil) {

@@ -46,7 +46,7 @@ type service struct {
 	commands    chan command
 	arrivals    chan arrival
 	stopped     chan struct{}
-	quick, slow lane
+	quick, slow track
 
 	// These belong to the goroutine of run.
 	inFlight bool
@@ -100,7 +100,7 @@ func newService(o *Options, logger *slog.Logger) *service {
 	return &service{
 		options: o, logger: logger, news: wake.New(), commands: make(chan command),
 		arrivals: make(chan arrival, maxArrivals), stopped: make(chan struct{}),
-		quick: newLane(QuickRate), slow: newLane(SlowRate),
+		quick: newTrack(QuickRate), slow: newTrack(SlowRate),
 		streams: map[*stream]struct{}{}, sessions: map[cluster.NodeName]*stream{}, updates: map[cluster.MapVersion]*update{},
 	}
 }

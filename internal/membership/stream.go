@@ -25,7 +25,7 @@ const writeTimeout = 30 * time.Second
 type stream struct {
 	conn net.Conn
 	// wake is for the writer of small frames, and stale for that of updates.
-	// The latter leaves the slow lane when moved is raised.
+	// The latter leaves the slow track when moved is raised.
 	wake, stale, moved wake.Flag
 	// greeted is for the reader, once its hello has been taken.
 	greeted wake.Flag

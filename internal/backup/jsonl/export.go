@@ -26,8 +26,8 @@ type ExportOptions struct {
 	Partition string
 	// IDs adds the named request IDs, what those that have gone leave behind, and stand-ins for the expiring ones.
 	IDs bool
-	// Marked is for an output that others may read although it is not complete.
-	Marked bool
+	// Bookended is for an output that others may read although it is not complete.
+	Bookended bool
 	// Progress takes lines for people.
 	Progress io.Writer
 }
@@ -51,7 +51,7 @@ func Export(ctx context.Context, c *control.Cluster, out io.Writer, o ExportOpti
 	defer progress.Show(o.Progress, func() string {
 		return fmt.Sprintf("exported %d keys, %d of %d shards", keys.Load(), finished.Load(), len(cut.Parts))
 	})()
-	lines := &lineWriter{out: out, marked: o.Marked, window: c.Settings.IDWindow}
+	lines := &lineWriter{out: out, bookended: o.Bookended, window: c.Settings.IDWindow}
 	flush := func(err error) error {
 		keys.Store(lines.lines - lines.idMarks)
 		return lines.flush(err)
@@ -129,11 +129,11 @@ func cutFor(ctx context.Context, c *control.Cluster, partition string) (*control
 
 // lineWriter keeps the end of its newest line back, since it does not know yet whether that is the last.
 type lineWriter struct {
-	out     io.Writer
-	marked  bool
-	lines   int64
-	idMarks int64
-	pending []byte
+	out       io.Writer
+	bookended bool
+	lines     int64
+	idMarks   int64
+	pending   []byte
 	// edge is the oldest time of an expiring ID that the shard remembers, and window is for how long it does.
 	edge   ids.Millis
 	window time.Duration
@@ -176,7 +176,7 @@ func (w *lineWriter) addStandIn(partition []byte, row txn.Write) {
 
 func (w *lineWriter) addLine(r *record.Row) {
 	if w.lines > 0 {
-		w.endLine(firstMark, w.lines == 1)
+		w.endLine(firstBookend, w.lines == 1)
 	}
 	w.pending = appendFields(w.pending, r)
 	if w.lines++; r.Kind == record.NamedIDRow && r.IsFence() {
@@ -194,9 +194,9 @@ func (w *lineWriter) flush(failed error) error {
 	return err
 }
 
-func (w *lineWriter) endLine(mark string, due bool) {
-	if w.marked && due {
-		w.pending = append(w.pending, mark...)
+func (w *lineWriter) endLine(bookend string, due bool) {
+	if w.bookended && due {
+		w.pending = append(w.pending, bookend...)
 	}
 	w.pending = append(w.pending, lineEnd...)
 }
@@ -205,6 +205,6 @@ func (w *lineWriter) finish() error {
 	if w.lines == 0 {
 		return nil
 	}
-	w.endLine(lastMark, w.lines > 1)
+	w.endLine(lastBookend, w.lines > 1)
 	return w.flush(nil)
 }

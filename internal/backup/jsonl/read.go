@@ -32,7 +32,7 @@ func readRows(in io.Reader, into string, visit func(row) error) error {
 	lines.Buffer(make([]byte, 64<<10), maxLine)
 	var (
 		p      parser
-		ends   marks
+		ends   bookends
 		number int64
 		named  []byte // the first partition that a line has named
 		target = []byte(into)

@@ -84,7 +84,7 @@ func TestBadLineIsNamed(t *testing.T) {
 
 func streamOf(t *testing.T, keys int) string {
 	var out strings.Builder
-	w := &lineWriter{out: &out, marked: true}
+	w := &lineWriter{out: &out, bookended: true}
 	for i := range keys {
 		r := record.Row{Kind: record.KeyRow, Partition: []byte("p"), Name: fmt.Append(nil, i), Value: wire.Value{Kind: wire.Counter, Version: 1}}
 		if err := w.flush(w.add(&r)); err != nil {

@@ -77,8 +77,8 @@ func (h *heldParts) takeDecision(encoded []byte) error {
 
 // decided returns those holds, in the order in which they apply.
 func (h *heldParts) decided() []*cross.Hold {
-	holds := slices.DeleteFunc(slices.Clone(h.Holds()), func(held *cross.Hold) bool { return h.Committed(held.Name, held.Ticket) == nil })
-	slices.SortFunc(holds, func(a, b *cross.Hold) int { return cmp.Compare(a.Ticket, b.Ticket) })
+	holds := slices.DeleteFunc(slices.Clone(h.Holds()), func(held *cross.Hold) bool { return h.Committed(held.Name, held.Voucher) == nil })
+	slices.SortFunc(holds, func(a, b *cross.Hold) int { return cmp.Compare(a.Voucher, b.Voucher) })
 	return holds
 }
 
@@ -158,7 +158,7 @@ func (r *rewinder) settleHolds() (err error) {
 		err = r.state.eachStep(func(step *record.LockStep, _ int) error { follow(step.Prefixes, step.Writes); return nil })
 	}
 	for _, held := range holds {
-		prefixes, writes := held.Settle(r.held.Committed(held.Name, held.Ticket).Moved)
+		prefixes, writes := held.Settle(r.held.Committed(held.Name, held.Voucher).Moved)
 		follow(prefixes, writes)
 		for _, u := range held.Uses {
 			if v := credited[string(u.Key)]; u.Mode == cross.Credits {

@@ -37,7 +37,7 @@ func TestARefillSplitsNoCommitThatItsBackupHasWhole(t *testing.T) {
 		pending, owners := must(restore.PendingIn(t.Context(), format.Options{Target: target.Folder(dir)})), cluster.Owners{Founders: 2}
 		return slices.ContainsFunc(pending.Holds(), func(h *cross.Hold) bool {
 			guest = owners.Locate(cluster.HashOfBytes(h.Partition))
-			return pending.Committed(h.Name, h.Ticket) != nil && owners.Locate(cluster.HashOfBytes(h.Label.Home())) != guest
+			return pending.Committed(h.Name, h.Voucher) != nil && owners.Locate(cluster.HashOfBytes(h.Label.Home())) != guest
 		})
 	})
 	stop()
@@ -54,7 +54,7 @@ func TestARefillKeepsThePartsWhoseHomeHadMovedToTheLostShard(t *testing.T) {
 		dir = old.backup()
 		pending := must(restore.PendingIn(t.Context(), format.Options{Target: target.Folder(dir)}))
 		return slices.ContainsFunc(pending.Holds(), func(h *cross.Hold) bool {
-			return pending.Committed(h.Name, h.Ticket) != nil && owners.Locate(cluster.HashOfBytes(h.Partition)) < owners.Locate(cluster.HashOfBytes(h.Label.Home()))
+			return pending.Committed(h.Name, h.Voucher) != nil && owners.Locate(cluster.HashOfBytes(h.Partition)) < owners.Locate(cluster.HashOfBytes(h.Label.Home()))
 		})
 	})
 	stop()

@@ -53,8 +53,8 @@ func (d *database) beginEntry(now *store.Now) *execution {
 	}
 	d.noteLoss(now.LostIn)
 	d.noteUpgrade(before, now.Level)
-	d.draft = *before
-	d.making = execution{before: before, after: &d.draft}
+	d.unfinished = *before
+	d.making = execution{before: before, after: &d.unfinished}
 	return &d.making
 }
 

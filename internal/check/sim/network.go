@@ -149,7 +149,7 @@ func (p *process) describe(data []byte) string {
 	}
 	var m cross.Message
 	if isLetter(data) && m.Decode(data[1:]) == nil {
-		return fmt.Sprintf("verb %d from %s to %s of attempt %x, ticket %d, urgent %v", m.Verb, m.From, m.To, m.Name, m.Ticket, m.Urgent)
+		return fmt.Sprintf("verb %d from %s to %s of attempt %x, ticket %d, urgent %v", m.Verb, m.From, m.To, m.Name, m.Voucher, m.Urgent)
 	}
 	return describeMessage(p.decode(data))
 }

@@ -137,7 +137,7 @@ type world struct {
 	message      chain.Message
 	frame, reply []byte
 	making       execution
-	draft        modelState
+	unfinished   modelState
 	idleThreads  []*thread
 	feedReader   feed.Reader
 }

@@ -23,7 +23,7 @@ const raftPackets = 4
 type port struct {
 	// nextChange is the earliest time for the next plan, and idleAt when the queue will be empty.
 	nextChange, idleAt time.Duration
-	// quickAt and slowAt are the last places given in the lanes for the whole map.
+	// quickAt and slowAt are the last places given on the tracks for the whole map.
 	quickAt, slowAt time.Duration
 }
 
@@ -43,8 +43,8 @@ type stream struct {
 
 // updates is what a timed leader knows of one session's copy of the whole map.
 type updates struct {
-	version       cluster.MapVersion
-	asked, inLane bool
+	version        cluster.MapVersion
+	asked, onTrack bool
 }
 
 type neighbour struct {
@@ -244,19 +244,19 @@ func (w *world) publish(change *state.Change) {
 	}
 }
 
-// queueUpdate gives p a place in a lane for the whole map, if it is behind. A herald asks for
+// queueUpdate gives p a place on a track for the whole map, if it is behind. A herald asks for
 // each. Updates only load the leader here. They are taken to be empty, which
 // lets the most of them through.
 func (p *process) queueUpdate() {
 	s := p.session
-	if !p.connected() || !s.accepted || s.inLane || s.version == p.service.state.Version() || p.node.herald && !s.asked {
+	if !p.connected() || !s.accepted || s.onTrack || s.version == p.service.state.Version() || p.node.herald && !s.asked {
 		return
 	}
 	last, gap := &s.leader.slowAt, membership.FrameCost*time.Second/membership.SlowRate
 	if p.node.herald {
 		last, gap = &s.leader.quickAt, membership.FrameCost*time.Second/membership.QuickRate
 	}
-	*last, s.inLane = max(*last+gap, p.now), true
+	*last, s.onTrack = max(*last+gap, p.now), true
 	p.after(*last-p.now, func() {
 		if p.session != s {
 			return

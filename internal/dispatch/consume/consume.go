@@ -412,8 +412,8 @@ func (c *Consumer[T]) take(ctx context.Context, p *poll[T]) (taken bool, _ error
 
 // noteStuck reports a hold that a poll has still met, although that was sent long after the hold was first seen.
 func (c *Consumer[T]) noteStuck(p *part, sent time.Time) {
-	if p.held && sent.Sub(p.markedAt) > c.options.Patience {
-		p.markedAt = sent
+	if p.held && sent.Sub(p.awaitedAt) > c.options.Patience {
+		p.awaitedAt = sent
 		c.stuck = Unavailable{fmt.Errorf("shard %d has waited for %v to hear whether a commit over several partitions has applied", p.Shard, c.options.Patience)}
 	}
 }

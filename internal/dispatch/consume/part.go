@@ -29,26 +29,26 @@ type part struct {
 // A home acknowledges a commit before its guests have applied their parts, but after they have logged their holds. So all that
 // was acknowledged before one page is in the shard once a later page shows no hold from before the first one's newest version.
 type proof struct {
-	// mark is that version, which was learnt at markedAt. held says that such a hold is left.
-	mark     wire.Version
-	markedAt time.Time
-	held     bool
+	// awaited is that version, which was learnt at awaitedAt. held says that such a hold is left.
+	awaited   wire.Version
+	awaitedAt time.Time
+	held      bool
 	// goal is a version through which the shard has all that was acknowledged before the first page.
 	hasGoal bool
 	goal    wire.Version
 }
 
 func (f proof) after(page *changes.Page, now time.Time) proof {
-	if f.markedAt.IsZero() {
-		f.mark, f.markedAt = page.Newest, now
+	if f.awaitedAt.IsZero() {
+		f.awaited, f.awaitedAt = page.Newest, now
 	}
-	if f.held = page.Held > 0 && page.Held <= f.mark; f.held {
+	if f.held = page.Held > 0 && page.Held <= f.awaited; f.held {
 		return f
 	}
 	if !f.hasGoal {
 		f.hasGoal, f.goal = true, page.Newest
 	}
-	f.mark, f.markedAt = page.Newest, now
+	f.awaited, f.awaitedAt = page.Newest, now
 	return f
 }
 

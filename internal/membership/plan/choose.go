@@ -14,18 +14,18 @@ type chooser struct {
 	weigher *weigher
 
 	// mark tells the current pick's marked nodes from those of earlier ones.
-	mark int
+	visit int
 }
 
 // nodeChoice is the chooser's part of a node.
 type nodeChoice struct {
-	mark int
+	visit int
 	// linked has a bit for each node of the current pick that shares a chain with this one.
 	linked uint64
 }
 
 // marked reports whether the last markNeighbours has marked n.
-func (j *chooser) marked(n *node) bool { return n.mark == j.mark }
+func (j *chooser) marked(n *node) bool { return n.visit == j.visit }
 
 const (
 	// sampleSize is how many nodes a pick weighs beside the obvious ones. Up to
@@ -66,11 +66,11 @@ func conflict(n *node, others []*node) int {
 
 // markNeighbours marks and returns the nodes that share a chain with these or are about to, and notes with which.
 func (j *chooser) markNeighbours(nodes []*node) []*node {
-	j.mark++
+	j.visit++
 	var marked []*node
 	mark := func(o *node, i int) {
-		if o.mark != j.mark {
-			o.mark, o.linked = j.mark, 0
+		if o.visit != j.visit {
+			o.visit, o.linked = j.visit, 0
 			marked = append(marked, o)
 		}
 		o.linked |= 1 << i
@@ -159,7 +159,7 @@ func (j *chooser) pickHome(s *shard, others []*node) *node {
 func (j *chooser) homeCost(s *shard, n *node, others []*node) cost {
 	c := cost{conflict: conflict(n, others), fit: j.fit(s, n), load: 2 * (n.load.homes + j.weigher.scale.surplus(n))}
 	c.doubt = int(max(c.fit-cluster.Tight, 0))
-	if n.mark != j.mark {
+	if n.visit != j.visit {
 		c.load++
 	}
 	return c

@@ -246,7 +246,7 @@ func (l *Log) zerosNeed() background.Need {
 func (l *Log) writeZeros(h vfs.File, start, size uint32) error {
 	zeros, job := alignedBuffer(int(min(size, chunkSize))), l.zeros.NewJob(context.Background())
 	for at := start; at < size; at += chunkSize {
-		if err := job.InLane(func() error {
+		if err := job.InTurn(func() error {
 			_, err := h.WriteAt(zeros[:min(size-at, chunkSize)], int64(at))
 			return err
 		}); err != nil {

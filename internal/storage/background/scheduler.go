@@ -41,7 +41,7 @@ func (t tally) over(oneIn int) bool { return t.bad*oneIn > t.all }
 
 // Scheduler is safe for concurrent use.
 type Scheduler struct {
-	Lane Lane
+	Turnstile Turnstile
 
 	mu      sync.Mutex
 	classes []*Class

@@ -17,7 +17,7 @@ var (
 
 func FuzzMessage(f *testing.F) {
 	f.Add((&Message{Verb: Prepare, To: key, From: key, Age: 5, Label: label, Body: key}).Append(nil))
-	f.Add((&Message{Verb: Commit, Repeated: true, To: key, From: key, Name: Name{1}, Ticket: 7, Body: moved}).Append(nil))
+	f.Add((&Message{Verb: Commit, Repeated: true, To: key, From: key, Name: Name{1}, Voucher: 7, Body: moved}).Append(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var first, second Message
 		if first.Decode(encoded) != nil {
@@ -32,7 +32,7 @@ func FuzzMessage(f *testing.F) {
 
 func FuzzTable(f *testing.F) {
 	uses := Footprint(nil).Of([]wire.Op{{Code: wire.OpCredit, Key: key, N: -3}, {Code: wire.OpDeletePrefix, Key: []byte("p")}, {Code: wire.OpScan, Value: key}})
-	held := Hold{Name: Name{1}, Ticket: 7, Partition: key, Label: label, Uses: uses, Effects: AppendEffects(nil, &txn.Result{Prefixes: [][]byte{nil}}, uses)}
+	held := Hold{Name: Name{1}, Voucher: 7, Partition: key, Label: label, Uses: uses, Effects: AppendEffects(nil, &txn.Result{Prefixes: [][]byte{nil}}, uses)}
 	var sample Table
 	if sample.LoadHold(held.Append(nil)) != nil || sample.LoadDecision((&Decision{Label: label, Guests: []Guest{{Name{1}, 7, key, moved}}}).Append(nil)) != nil {
 		f.Fatal("the sample is malformed")

@@ -5,12 +5,12 @@
 //
 //  1. The home's head sends each guest a Prepare with its part, under the name of a new attempt.
 //  2. The guest runs the part and logs a Hold, which keeps every key that the part names as it is. The
-//     hold's version is its ticket. The guest repeats a Vote until it is answered, and never drops a hold by itself.
+//     hold's version is its voucher. The guest repeats a Vote until it is answered, and never drops a hold by itself.
 //  3. With all votes counted, the home runs its own part as an ordinary commit. If every part
-//     applies, the same entry has a Decision with the tickets. That is the commit's instant.
-//  4. The home answers a Vote with Commit if a decision has its ticket, and counts it if the attempt
-//     is live and has no other. Otherwise it answers Abort. It sends Abort for a counted ticket only as it ends the attempt.
-//  5. Commit and Abort act only on the hold with their ticket. A guest answers Commit with
+//     applies, the same entry has a Decision with the vouchers. That is the commit's instant.
+//  4. The home answers a Vote with Commit if a decision has its voucher, and counts it if the attempt
+//     is live and has no other. Otherwise it answers Abort. It sends Abort for a counted voucher only as it ends the attempt.
+//  5. Commit and Abort act only on the hold with their voucher. A guest answers Commit with
 //     Done, even if it has no such hold. The home forgets a decision once all its guests have.
 //  6. A call that clashes with a hold waits, and the oldest goes first. The holder is asked to give way if it is younger.
 //     But a Prepare may follow older holds of its own home (follow.go), and a call may pass a credit whose vote has not left (pass.go).

@@ -13,7 +13,7 @@ import (
 //
 //   - It runs as if they had applied, and its vote names them.
 //   - The home counts that vote only once it has decided all of them. If one ends in any other way, so does the follower's attempt.
-//   - The guest applies them in the order of their tickets, and ends the followers of one that is aborted.
+//   - The guest applies them in the order of their vouchers, and ends the followers of one that is aborted.
 //
 // A get or a condition must wait, since it could show a version or a moved value that does not exist yet.
 
@@ -23,7 +23,7 @@ const (
 	mostUsesToFollow = 32
 )
 
-// ahead appends the holds that a Prepare clashes with, in the order of their tickets. If it may not follow them, it returns one that must end first.
+// ahead appends the holds that a Prepare clashes with, in the order of their vouchers. If it may not follow them, it returns one that must end first.
 func (h *Head) ahead(ahead []*Hold, t *Turn, partition []byte, uses Footprint) (_ []*Hold, obstacle *Hold) {
 	obstacle = h.holds.find(partition, uses, func(held *Hold) bool {
 		if slices.Contains(ahead, held) {
@@ -35,7 +35,7 @@ func (h *Head) ahead(ahead []*Hold, t *Turn, partition []byte, uses Footprint) (
 		ahead = append(ahead, held)
 		return false
 	})
-	slices.SortFunc(ahead, func(a, b *Hold) int { return cmp.Compare(a.Ticket, b.Ticket) })
+	slices.SortFunc(ahead, func(a, b *Hold) int { return cmp.Compare(a.Voucher, b.Voucher) })
 	if obstacle != nil && len(ahead) == mostAhead {
 		return ahead, ahead[0]
 	}
@@ -73,7 +73,7 @@ func (t *Table) MustWait(held *Hold) bool {
 }
 
 func (h *Hold) follows(other *Hold) bool {
-	return h.Follows && other.Ticket < h.Ticket && other.claim.blocks(h.Partition, h.Uses)
+	return h.Follows && other.Voucher < h.Voucher && other.claim.blocks(h.Partition, h.Uses)
 }
 
 // abort ends a hold's followers with it. Their home cannot decide them any more. Only after a forced
@@ -99,38 +99,38 @@ func (h *Head) abort(held *Hold) {
 
 func appendLeaders(b []byte, ahead []*Hold) []byte {
 	for _, held := range ahead {
-		b = appendUvarint(append(b, held.Name[:]...), held.Ticket)
+		b = appendUvarint(append(b, held.Name[:]...), held.Voucher)
 	}
 	return b
 }
 
-// follower is an attempt whose vote rests on a hold with this ticket, for as long as it has this name.
+// follower is an attempt whose vote rests on a hold with this voucher, for as long as it has this name.
 type follower struct {
 	*attempt
-	name   Name
-	ticket wire.Version
+	name    Name
+	voucher wire.Version
 }
 
 // follow takes the holds that a vote names. It reports whether each is decided, or may yet be.
 func (h *Head) follow(a *attempt, leaders []byte) bool {
 	d := wire.NewDecoder(leaders)
 	for d.More() {
-		name, ticket := decodeName(&d), wire.Version(d.Uvarint())
+		name, voucher := decodeName(&d), wire.Version(d.Uvarint())
 		if leader := h.attempts.get(name); leader != nil {
-			a.leaders, leader.followers = a.leaders+1, append(leader.followers, follower{a, a.name, ticket})
-		} else if h.Committed(name, ticket) == nil {
+			a.leaders, leader.followers = a.leaders+1, append(leader.followers, follower{a, a.name, voucher})
+		} else if h.Committed(name, voucher) == nil {
 			return false
 		}
 	}
 	return d.Err() == nil
 }
 
-// tellFollowers is given the ticket that an attempt has ended with in a decision, or zero.
+// tellFollowers is given the voucher that an attempt has ended with in a decision, or zero.
 func (h *Head) tellFollowers(followers []follower, decided wire.Version) {
 	for _, f := range followers {
 		switch a := f.attempt; {
 		case !a.live || a.name != f.name:
-		case f.ticket != decided:
+		case f.voucher != decided:
 			h.askAgain(a)
 		default:
 			a.leaders--

@@ -38,12 +38,12 @@ func (h *Head) receivePrepare(m *Message) {
 
 // receiveCommit gives the errand the age zero, which is that of every Commit.
 func (h *Head) receiveCommit(m *Message) {
-	if held := h.Hold(m.Name, m.Ticket); held == nil {
+	if held := h.Hold(m.Name, m.Voucher); held == nil {
 		h.Settled(m)
 	} else if h.errands.get(m.Name) == nil {
 		prefetch.WriteSlice(held.encoded)
 		prefetch.WriteSlice(held.Uses)
-		prefetch.WriteSlice(held.claim.marks)
+		prefetch.WriteSlice(held.claim.keyUses)
 		h.startErrand(m)
 	}
 }
@@ -55,7 +55,7 @@ func (h *Head) startErrand(m *Message) {
 }
 
 func (h *Head) receiveAbort(m *Message) {
-	if held := h.Hold(m.Name, m.Ticket); held != nil {
+	if held := h.Hold(m.Name, m.Voucher); held != nil {
 		h.abort(held)
 	} else if t := h.errands.get(m.Name); t != nil && t.Errand.Verb == Prepare {
 		t.Expired = true
@@ -120,7 +120,7 @@ func (h *Head) vote(held *Hold) {
 		held.sent = h.now-held.since > longestWait
 	}
 	h.send(&Message{
-		Verb: Vote, Urgent: held.urgent, To: held.Label.Home(), From: held.Partition, Name: held.Name, Ticket: held.Ticket,
+		Verb: Vote, Urgent: held.urgent, To: held.Label.Home(), From: held.Partition, Name: held.Name, Voucher: held.Voucher,
 		Leaders: held.leaders, Body: reply, ReplySize: held.leftOut,
 	}, &held.repeater)
 }

@@ -96,7 +96,7 @@ func (h *Head) Advance(now time.Duration, shardTime int64, room int) {
 }
 
 // Owns is told the shard's range table before each entry. All attempts end when that changes,
-// since a partition may have left and come back, and another owner have aborted their tickets.
+// since a partition may have left and come back, and another owner have aborted their vouchers.
 func (h *Head) Owns(ranges cluster.RangeTable) {
 	if slices.Equal(ranges, h.ranges) {
 		return

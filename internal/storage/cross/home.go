@@ -11,7 +11,7 @@ type crossing struct {
 	label    Label
 	fenced   int64
 	attempts []attempt
-	// heldSince is when the oldest ticket was counted, if any is.
+	// heldSince is when the oldest voucher was counted, if any is.
 	heldSince time.Duration
 	// patience is how long the call keeps those while it waits for another partition.
 	// nextPatience is for when it asks the guests again that it has freed. It is at least twice as long, and twice what they took.
@@ -41,13 +41,13 @@ type attempt struct {
 	// took is how long after asked its vote was counted.
 	asked, took time.Duration
 	repeater
-	// ticket is set once a vote is counted.
-	ticket wire.Version
-	reply  []byte
-	urgent bool
-	// unheld is as in that vote, and firstTicket the one that Recheck has found.
-	unheld      bool
-	firstTicket wire.Version
+	// voucher is set once a vote is counted.
+	voucher wire.Version
+	reply   []byte
+	urgent  bool
+	// unheld is as in that vote, and firstVoucher the one that Recheck has found.
+	unheld       bool
+	firstVoucher wire.Version
 	// leaders counts the holds that its vote rests on, and that are not decided.
 	leaders   int
 	followers []follower
@@ -100,10 +100,10 @@ func (h *Head) solicit(a *attempt) {
 	}, &a.repeater)
 }
 
-// endAttempt is the only way to an Abort for a counted ticket. No later vote under that name counts.
+// endAttempt is the only way to an Abort for a counted voucher. No later vote under that name counts.
 func (h *Head) endAttempt(a *attempt) {
 	if a.live {
-		h.send(&Message{Verb: Abort, To: a.partition, From: a.turn.crossing.label.Home(), Name: a.name, Ticket: a.ticket}, nil)
+		h.send(&Message{Verb: Abort, To: a.partition, From: a.turn.crossing.label.Home(), Name: a.name, Voucher: a.voucher}, nil)
 		h.dropAttempt(a, 0)
 	}
 }
@@ -117,7 +117,7 @@ func (h *Head) dropAttempt(a *attempt, decided wire.Version) {
 	followers := a.followers
 	h.attempts.take(a.name)
 	h.charge(a.turn, -len(a.reply))
-	a.live, a.ticket, a.reply, a.urgent, a.leaders, a.followers = false, 0, nil, false, 0, nil
+	a.live, a.voucher, a.reply, a.urgent, a.leaders, a.followers = false, 0, nil, false, 0, nil
 	h.tellFollowers(followers, decided)
 }
 
@@ -136,8 +136,8 @@ func (c *crossing) any(such func(*attempt) bool) bool {
 	return false
 }
 
-func (a *attempt) counted() bool { return a.ticket != 0 }
-func (a *attempt) pending() bool { return a.live && a.ticket == 0 }
+func (a *attempt) counted() bool { return a.voucher != 0 }
+func (a *attempt) pending() bool { return a.live && a.voucher == 0 }
 func (a *attempt) waits() bool   { return a.pending() || a.leaders > 0 }
 
 func (h *Head) wakeIfAnswered(t *Turn) {
@@ -148,20 +148,20 @@ func (h *Head) wakeIfAnswered(t *Turn) {
 
 func (h *Head) receiveVote(m *Message) {
 	a := h.attempts.get(m.Name)
-	switch g := h.Committed(m.Name, m.Ticket); {
+	switch g := h.Committed(m.Name, m.Voucher); {
 	case g != nil:
 		// A long Commit may still be on its way, and is repeated in its own time.
 		if len(g.Moved) < wire.Large {
 			h.send(m.answer(Commit, g.Moved), nil)
 		}
 		return
-	case m.Ticket == 0:
+	case m.Voucher == 0:
 		if a != nil && a.pending() && len(m.Body) > 0 {
 			a.turn.crossing.declined = m.Body
 			h.wake(a.turn)
 		}
 		return
-	case a == nil || a.counted() && a.ticket != m.Ticket:
+	case a == nil || a.counted() && a.voucher != m.Voucher:
 		h.send(m.answer(Abort, nil), nil)
 		return
 	}
@@ -170,7 +170,7 @@ func (h *Head) receiveVote(m *Message) {
 		if !c.any((*attempt).counted) {
 			c.heldSince = h.now
 		}
-		a.ticket, a.reply, a.unheld, a.took = m.Ticket, m.Body, m.Unheld, h.now-a.asked
+		a.voucher, a.reply, a.unheld, a.took = m.Voucher, m.Body, m.Unheld, h.now-a.asked
 		a.needs = max(len(a.reply), m.ReplySize)
 		h.noteAnswer(a.took)
 		if h.charge(t, len(a.reply)); a.needs == 0 || !h.follow(a, m.Leaders) {
@@ -296,8 +296,8 @@ func (h *Head) Decide(t *Turn, moved [][]byte) *Decision {
 	d.Label, d.Guests = c.label, d.Guests[:0]
 	for i := range c.attempts {
 		a := &c.attempts[i]
-		d.Guests = append(d.Guests, Guest{a.name, a.ticket, a.partition, moved[i]})
-		h.dropAttempt(a, a.ticket)
+		d.Guests = append(d.Guests, Guest{a.name, a.voucher, a.partition, moved[i]})
+		h.dropAttempt(a, a.voucher)
 	}
 	return d
 }
@@ -312,7 +312,7 @@ func (h *Head) announce(c *Decision) {
 	before := c.repeater
 	for i := range c.Guests {
 		if g, own := &c.Guests[i], before; c.done&(1<<i) == 0 {
-			h.send(&Message{Verb: Commit, To: g.Partition, From: c.Label.Home(), Name: g.Name, Ticket: g.Ticket, Body: g.Moved}, &own)
+			h.send(&Message{Verb: Commit, To: g.Partition, From: c.Label.Home(), Name: g.Name, Voucher: g.Voucher, Body: g.Moved}, &own)
 			c.repeater = repeater{max(c.due, own.due), true, own.copies}
 		}
 	}

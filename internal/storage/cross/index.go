@@ -16,21 +16,21 @@ type claim[T any] struct {
 	owner     *T
 	partition []byte
 	uses      Footprint
-	// It has either marks, or nodes if it is ordered.
-	marks []mark[T]
-	nodes []node[T]
-	place int
+	// It has either keyUses, or nodes if it is ordered.
+	keyUses []keyUse[T]
+	nodes   []node[T]
+	place   int
 	// hash is the partition's.
 	hash, serial uint64
 	ordered      bool
 }
 
-// mark is a claim's use of one key. link is what points to it.
-type mark[T any] struct {
+// keyUse is a claim's use of one key. link is what points to it.
+type keyUse[T any] struct {
 	hash  uint64
 	claim *claim[T]
-	next  *mark[T]
-	link  **mark[T]
+	next  *keyUse[T]
+	link  **keyUse[T]
 }
 
 func (c *claim[T]) blocks(partition []byte, uses Footprint) bool {
@@ -43,7 +43,7 @@ func (c *claim[T]) blocks(partition []byte, uses Footprint) bool {
 type index[T any] struct {
 	claims []*claim[T]
 	// Each bucket has a list for each mode, the newest first.
-	buckets [][modes]*mark[T]
+	buckets [][modes]*keyUse[T]
 	// trees has one for each mode, by the partition's hash.
 	trees map[uint64][modes]*node[T]
 	// uses counts those of all claims, and marked those in the buckets.
@@ -60,8 +60,8 @@ func groupOf(partition []byte) byte { return byte(maphash.Bytes(seed, partition)
 // An index that is empty keeps no more than keptBuckets.
 const leastBuckets, keptBuckets = 64, 1024
 
-// mostMarks is the most uses of a claim or a call for which the hash table is used.
-const mostMarks = 32
+// mostKeyUses is the most uses of a claim or a call for which the hash table is used.
+const mostKeyUses = 32
 
 // These are the work of a stretch's way through a tree, and of a look at a claim that is found there.
 const stretchWork, matchWork = 64, 8
@@ -91,13 +91,13 @@ func (x *index[T]) add(c *claim[T], owner *T, partition []byte, uses Footprint) 
 	x.groups[byte(c.hash)]++
 }
 
-func (f Footprint) needsTrees() bool { return len(f) > mostMarks || f.ranged() }
+func (f Footprint) needsTrees() bool { return len(f) > mostKeyUses || f.ranged() }
 
 func (x *index[T]) makeBuckets(more int) {
 	if x.marked += more; x.marked < len(x.buckets) {
 		return
 	}
-	x.buckets = make([][modes]*mark[T], max(2*len(x.buckets), leastBuckets))
+	x.buckets = make([][modes]*keyUse[T], max(2*len(x.buckets), leastBuckets))
 	for _, c := range x.claims {
 		if !c.ordered {
 			x.link(c)
@@ -105,17 +105,17 @@ func (x *index[T]) makeBuckets(more int) {
 	}
 }
 
-func (x *index[T]) bucket(hash uint64) *[modes]*mark[T] {
+func (x *index[T]) bucket(hash uint64) *[modes]*keyUse[T] {
 	return &x.buckets[hash&uint64(len(x.buckets)-1)]
 }
 
 func (x *index[T]) link(c *claim[T]) {
-	c.marks = slices.Grow(c.marks[:0], len(c.uses))
+	c.keyUses = slices.Grow(c.keyUses[:0], len(c.uses))
 	for i := range c.uses {
 		hash := hashOfKey(c.hash, c.uses[i].Key)
 		first := &x.bucket(hash)[c.uses[i].Mode]
-		c.marks = append(c.marks, mark[T]{hash, c, *first, first})
-		m := &c.marks[i]
+		c.keyUses = append(c.keyUses, keyUse[T]{hash, c, *first, first})
+		m := &c.keyUses[i]
 		if *first = m; m.next != nil {
 			m.next.link = &m.next
 		}
@@ -123,14 +123,14 @@ func (x *index[T]) link(c *claim[T]) {
 }
 
 func (x *index[T]) unlink(c *claim[T]) {
-	for i := range c.marks {
-		m := &c.marks[i]
+	for i := range c.keyUses {
+		m := &c.keyUses[i]
 		if *m.link = m.next; m.next != nil {
 			m.next.link = m.link
 		}
 	}
-	clear(c.marks)
-	x.marked -= len(c.marks)
+	clear(c.keyUses)
+	x.marked -= len(c.keyUses)
 }
 
 func (x *index[T]) order(c *claim[T]) {

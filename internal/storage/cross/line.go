@@ -25,8 +25,8 @@ type waiter struct {
 
 func (t *Turn) inLine() bool { return t.wants.owner != nil }
 
-// standIn takes nil for no line.
-func (t *Turn) standIn(l *line) {
+// joinLine takes nil for no line.
+func (t *Turn) joinLine(l *line) {
 	if t.link != nil {
 		if *t.link = t.next; t.next != nil {
 			t.next.link = t.link
@@ -43,7 +43,7 @@ func (t *Turn) standIn(l *line) {
 // stir has the head look at the calls of a line again.
 func (t *Table) stir(l *line) {
 	for l.first != nil {
-		l.first.standIn(&t.stirred)
+		l.first.joinLine(&t.stirred)
 	}
 }
 
@@ -88,7 +88,7 @@ func (h *Head) Queue(t *Turn, partition []byte, uses Footprint) {
 	h.waiters.add(&t.wants, t, t.wanted[:len(partition)], t.wants.uses.decode(&d))
 	if !h.standBehind(t) {
 		// It has turned out that it cannot follow these.
-		t.standIn(&h.followed[0].behind)
+		t.joinLine(&h.followed[0].behind)
 	}
 	if h.urge(t); t.crossing == nil {
 		h.leaveWindow(t)
@@ -110,7 +110,7 @@ func (h *Head) standBehind(t *Turn) bool {
 		t.stuck = false
 		h.urge(t)
 	}
-	t.standIn(l)
+	t.joinLine(l)
 	return l != nil
 }
 
@@ -128,7 +128,7 @@ func (h *Head) getStuck(t *Turn) {
 func (h *Head) leaveLine(t *Turn) {
 	if t.inLine() {
 		h.waiters.remove(&t.wants)
-		t.standIn(nil)
+		t.joinLine(nil)
 		h.stir(&t.behind)
 	}
 }
@@ -136,7 +136,7 @@ func (h *Head) leaveLine(t *Turn) {
 // wakeStirred leaves out the calls that are awake, since they queue again if they must.
 func (h *Head) wakeStirred(most int) {
 	for t := h.stirred.first; t != nil && h.work() < most; t = h.stirred.first {
-		if t.standIn(nil); t.asleep && !h.standBehind(t) {
+		if t.joinLine(nil); t.asleep && !h.standBehind(t) {
 			h.wake(t)
 		}
 	}

@@ -18,9 +18,9 @@ func LockName(partition []byte) Name {
 }
 
 // EncodeLock returns a hold, which has the state as its Notes.
-func EncodeLock(partition []byte, ticket wire.Version, age Age, state []byte) []byte {
+func EncodeLock(partition []byte, voucher wire.Version, age Age, state []byte) []byte {
 	return (&Hold{
-		Name: LockName(partition), Ticket: ticket, Age: age, Partition: partition, Notes: state,
+		Name: LockName(partition), Voucher: voucher, Age: age, Partition: partition, Notes: state,
 		Label: LabelOf(new(wire.Request), [][]byte{partition}), Uses: Footprint{{Mode: Writes, Ranged: true}},
 	}).Append(nil)
 }

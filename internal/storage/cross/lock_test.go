@@ -16,7 +16,7 @@ func TestTheHoldsOfScansAreNotSearchedForALock(t *testing.T) {
 	realm := []byte("realm")
 	for i := range 100 {
 		scan := Hold{
-			Name: Name{byte(i)}, Ticket: 1, Partition: realm, Uses: Footprint{{Mode: Reads, Ranged: true}},
+			Name: Name{byte(i)}, Voucher: 1, Partition: realm, Uses: Footprint{{Mode: Reads, Ranged: true}},
 			Label: LabelOf(new(wire.Request), [][]byte{[]byte("home"), realm}),
 		}
 		load(scan.Append(nil))

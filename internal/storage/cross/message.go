@@ -38,8 +38,8 @@ type Message struct {
 	Time     int64
 	To, From []byte
 	Name     Name
-	// Ticket is zero in the Vote of a guest that takes no hold, and in an Abort for a Prepare that has had no vote.
-	Ticket wire.Version
+	// Voucher is zero in the Vote of a guest that takes no hold, and in an Abort for a Prepare that has had no vote.
+	Voucher wire.Version
 
 	// These three are for a Prepare. Share is the bytes of reply after which the scans of a read end, or a commit's Hold.Room.
 	Age   Age
@@ -50,7 +50,7 @@ type Message struct {
 	// ReplySize needs level 2. In a Prepare it is the longest reply that the vote may have, or zero for any.
 	// In a Vote it is the length of a reply that is left out for that. See replies.go.
 	ReplySize int
-	// Leaders is for a Vote. It has the name and the ticket of each hold that this one follows.
+	// Leaders is for a Vote. It has the name and the voucher of each hold that this one follows.
 	Leaders []byte
 	// Body is the part's request in a Prepare, its reply in a Vote, and the moved values in a Commit.
 	// A Vote has none if its head has inherited the hold.
@@ -101,7 +101,7 @@ func (m *Message) Append(b []byte) []byte {
 		b = append(b, first)
 	}
 	b = wire.AppendBytes(wire.AppendBytes(appendVarint(b, m.Time), m.To), m.From)
-	if b = appendUvarint(append(b, m.Name[:]...), m.Ticket); m.Verb == Prepare {
+	if b = appendUvarint(append(b, m.Name[:]...), m.Voucher); m.Verb == Prepare {
 		b = wire.AppendBytes(appendUvarint(appendVarint(b, m.Age), m.Share), m.Label)
 	} else if m.Verb == Vote {
 		b = wire.AppendBytes(b, m.Leaders)
@@ -121,7 +121,7 @@ func (m *Message) Decode(b []byte) error {
 	}
 	*m = Message{
 		Verb: VerbOf(b), Urgent: first&urgentBit != 0, Repeated: first&repeatedBit != 0, Unheld: first&unheldBit != 0, Forwarded: first&forwardedBit != 0,
-		ReplySize: size, Time: d.Varint(), To: DecodePartition(&d), From: DecodePartition(&d), Name: decodeName(&d), Ticket: wire.Version(d.Uvarint()),
+		ReplySize: size, Time: d.Varint(), To: DecodePartition(&d), From: DecodePartition(&d), Name: decodeName(&d), Voucher: wire.Version(d.Uvarint()),
 	}
 	if m.Verb == Prepare {
 		m.Age, m.Share, m.Label = Age(d.Varint()), int(min(d.Uvarint(), wire.MaxMessage)), DecodeLabel(&d)
@@ -152,7 +152,7 @@ type Letter struct {
 
 // answer returns a message that goes back the way that m has come.
 func (m *Message) answer(verb Verb, body []byte) *Message {
-	return &Message{Verb: verb, Repeated: m.Repeated, To: m.From, From: m.To, Name: m.Name, Ticket: m.Ticket, Body: body}
+	return &Message{Verb: verb, Repeated: m.Repeated, To: m.From, From: m.To, Name: m.Name, Voucher: m.Voucher, Body: body}
 }
 
 // chunkSize is that of the blocks from which letters are cut.

@@ -83,11 +83,11 @@ type Life struct{ Began, End int64 }
 // Hold is a guest's part that waits for its home's word.
 type Hold struct {
 	Name      Name
-	Ticket    wire.Version
+	Voucher   wire.Version
 	Age       Age
 	Partition []byte
 	Label     Label
-	// Follows says that it must apply after the holds with lower tickets that it clashes with.
+	// Follows says that it must apply after the holds with lower vouchers that it clashes with.
 	Follows bool
 	Life    Life
 	// Room is the most that may be moved to it. The home decides on no more, so that much can be set aside on disk.
@@ -119,7 +119,7 @@ const (
 
 // Append encodes h.
 func (h *Hold) Append(b []byte) []byte {
-	b = appendUvarint(appendVarint(appendUvarint(append(b, h.Name[:]...), h.Ticket), h.Age), h.Room)
+	b = appendUvarint(appendVarint(appendUvarint(append(b, h.Name[:]...), h.Voucher), h.Age), h.Room)
 	if b = append(b, 0); h.Follows {
 		b[len(b)-1] = followsBit
 	}
@@ -133,7 +133,7 @@ func (h *Hold) Append(b []byte) []byte {
 
 // Decode reads all that is left into memory of the hold's own.
 func (h *Hold) Decode(from *wire.Decoder) {
-	*h = Hold{Uses: h.Uses, claim: claim[Hold]{marks: h.claim.marks}, item: item{encoded: append(h.encoded[:0], from.Rest()...)}}
+	*h = Hold{Uses: h.Uses, claim: claim[Hold]{keyUses: h.claim.keyUses}, item: item{encoded: append(h.encoded[:0], from.Rest()...)}}
 	if !h.parse(h.encoded) {
 		from.Fail()
 	}
@@ -142,7 +142,7 @@ func (h *Hold) Decode(from *wire.Decoder) {
 // parse sets the stored fields, which point into encoded, and reports whether that is well formed.
 func (h *Hold) parse(encoded []byte) bool {
 	d := wire.NewDecoder(encoded)
-	h.Name, h.Ticket, h.Age = decodeName(&d), wire.Version(d.Uvarint()), Age(d.Varint())
+	h.Name, h.Voucher, h.Age = decodeName(&d), wire.Version(d.Uvarint()), Age(d.Varint())
 	h.Room = int(min(d.Uvarint(), wire.MaxMessage))
 	flags := d.Byte()
 	if h.Follows, h.Life = flags&followsBit != 0, (Life{}); flags&lifeBit != 0 {
@@ -150,7 +150,7 @@ func (h *Hold) parse(encoded []byte) bool {
 	}
 	h.Partition = DecodePartition(&d)
 	h.Label, h.Uses, h.Effects, h.Notes = DecodeLabel(&d), h.Uses.decode(&d), d.Bytes(), d.Rest()
-	return d.Err() == nil && h.Ticket != 0 && wellFormed(h.Effects)
+	return d.Err() == nil && h.Voucher != 0 && wellFormed(h.Effects)
 }
 
 // Changes reports whether a Commit would change anything.
@@ -196,7 +196,7 @@ type Decision struct {
 // Guest is one hold that a decision commits.
 type Guest struct {
 	Name      Name
-	Ticket    wire.Version
+	Voucher   wire.Version
 	Partition []byte
 	// Moved has the values that other partitions move to it, in the form of effects.
 	Moved []byte
@@ -210,7 +210,7 @@ func (c *Decision) Append(b []byte) []byte {
 	b = appendUvarint(wire.AppendBytes(b, c.Label), len(c.Guests))
 	for i := range c.Guests {
 		g := &c.Guests[i]
-		b = wire.AppendBytes(wire.AppendBytes(appendUvarint(append(b, g.Name[:]...), g.Ticket), g.Partition), g.Moved)
+		b = wire.AppendBytes(wire.AppendBytes(appendUvarint(append(b, g.Name[:]...), g.Voucher), g.Partition), g.Moved)
 	}
 	return b
 }

@@ -29,7 +29,7 @@ func TestARollAnswersAsAPlainListWould(t *testing.T) {
 		name := Name{7: byte(r.IntN(4)), 15: byte(r.IntN(64))}
 		partition, uses := drawFootprint(r)
 		filling := make([]byte, r.IntN(40)*r.IntN(40))
-		hold := (&Hold{Name: name, Ticket: wire.Version(i + 1), Age: Age(r.Int64()), Room: r.IntN(9), Partition: partition, Label: label, Uses: uses, Notes: filling}).Append(nil)
+		hold := (&Hold{Name: name, Voucher: wire.Version(i + 1), Age: Age(r.Int64()), Room: r.IntN(9), Partition: partition, Label: label, Uses: uses, Notes: filling}).Append(nil)
 		decision := (&Decision{Label: label, Guests: []Guest{{name, 1, partition, appendWrite(nil, key, wire.Value{Kind: wire.Bytes, Bytes: filling})}}}).Append(nil)
 		switch r.IntN(4) {
 		case 0:

@@ -56,18 +56,18 @@ func (t *Table) Size() int { return t.size }
 // Room is the sum of the holds'.
 func (t *Table) Room() int { return t.room }
 
-// Hold returns an attempt's hold if it has this ticket, or nil.
-func (t *Table) Hold(name Name, ticket wire.Version) *Hold {
-	if h := t.holdOf.get(name); h != nil && h.Ticket == ticket {
+// Hold returns an attempt's hold if it has this voucher, or nil.
+func (t *Table) Hold(name Name, voucher wire.Version) *Hold {
+	if h := t.holdOf.get(name); h != nil && h.Voucher == voucher {
 		return h
 	}
 	return nil
 }
 
-// Committed returns the guest of a decision that has this ticket, or nil.
-func (t *Table) Committed(name Name, ticket wire.Version) *Guest {
+// Committed returns the guest of a decision that has this voucher, or nil.
+func (t *Table) Committed(name Name, voucher wire.Version) *Guest {
 	if c := t.decisionOf.get(name); c != nil {
-		if g := &c.Guests[c.indexOf(name)]; g.Ticket == ticket {
+		if g := &c.Guests[c.indexOf(name)]; g.Voucher == voucher {
 			return g
 		}
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 // A guest whose disk has no space for a read's hold takes no writes either, so its version stands still. It votes with
-// no hold, and with a ticket that follows from that version. The home makes the answer as ever, and once that entry has
-// committed it asks those guests again. If each gives the same ticket, nothing was changed or held there at the read's instant.
+// no hold, and with a voucher that follows from that version. The home makes the answer as ever, and once that entry has
+// committed it asks those guests again. If each gives the same voucher, nothing was changed or held there at the read's instant.
 
 // unheldVotes is the bytes of those that may still wait for their entries, of which the last is at.
 type unheldVotes struct {
@@ -28,7 +28,7 @@ func (h *Head) VoteUnheld(prepare *Message, reply []byte, leftOut int, version w
 	}
 	h.unheld = unheldVotes{h.unheld.bytes + len(reply), at}
 	vote := prepare.answer(Vote, reply)
-	vote.Unheld, vote.Ticket, vote.ReplySize = true, version+1, leftOut
+	vote.Unheld, vote.Voucher, vote.ReplySize = true, version+1, leftOut
 	h.send(vote, nil)
 	return true
 }
@@ -40,7 +40,7 @@ func (h *Head) Recheck(t *Turn, answer []byte) bool {
 		return false
 	}
 	for i := range c.attempts {
-		c.attempts[i].firstTicket = c.attempts[i].ticket
+		c.attempts[i].firstVoucher = c.attempts[i].voucher
 	}
 	h.leaveLine(t)
 	h.endAttempts(c)
@@ -57,5 +57,5 @@ func (t *Turn) Rechecks() bool { return t.crossing.answer != nil }
 
 // Rechecked returns that answer once all have voted again, unless one of their shards has changed.
 func (t *Turn) Rechecked() (answer []byte, stands bool) {
-	return t.crossing.answer, !t.crossing.any(func(a *attempt) bool { return a.ticket != a.firstTicket })
+	return t.crossing.answer, !t.crossing.any(func(a *attempt) bool { return a.voucher != a.firstVoucher })
 }

@@ -112,7 +112,7 @@ func (p *Pool) freed(bytes int64) {
 func (p *Pool) shorten(path string, from, to int64, job *background.Job, freed func(int64)) error {
 	for from > to {
 		next := max((from-1)/freeStep*freeStep, to)
-		if err := job.InLane(func() error { return p.truncate(path, next) }); err != nil {
+		if err := job.InTurn(func() error { return p.truncate(path, next) }); err != nil {
 			return err
 		}
 		freed(from - next)

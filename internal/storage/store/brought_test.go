@@ -21,10 +21,10 @@ import (
 var rowFields = map[reflect.Type][release.Highest + 1]string{
 	reflect.TypeFor[record.Row]():     {"Kind Partition Name Value"},
 	reflect.TypeFor[wire.Value]():     {"Kind Version Bytes Counter", "Deadline"},
-	reflect.TypeFor[cross.Hold]():     {1: "Name Ticket Age Partition Label Follows Room Uses Effects Notes", 2: "Life"},
+	reflect.TypeFor[cross.Hold]():     {1: "Name Voucher Age Partition Label Follows Room Uses Effects Notes", 2: "Life"},
 	reflect.TypeFor[cross.Use]():      {1: "Mode Ranged Key End Amount"},
 	reflect.TypeFor[cross.Decision](): {1: "Label Guests"},
-	reflect.TypeFor[cross.Guest]():    {1: "Name Ticket Partition Moved"},
+	reflect.TypeFor[cross.Guest]():    {1: "Name Voucher Partition Moved"},
 	reflect.TypeFor[changes.Record](): {1: "Version Time Cause Partition ID Named Verdict Joint Changes"},
 	reflect.TypeFor[changes.Change](): {1: "Space Key Prefix Value Omitted Note"},
 }
@@ -38,12 +38,12 @@ func rowsOfLevel2() map[string]record.Row {
 		return record.Row{Kind: record.HoldRow, Partition: partition, Name: encoded[:len(cross.Name{})], Value: wire.Value{Kind: wire.Bytes, Bytes: encoded}}
 	}
 	held := cross.Hold{
-		Ticket: 1, Partition: partition, Life: cross.Life{Began: 1},
+		Voucher: 1, Partition: partition, Life: cross.Life{Began: 1},
 		Label: cross.LabelOf(&wire.Request{Name: []byte("order")}, [][]byte{[]byte("home"), partition}),
 	}
 	return map[string]record.Row{
 		"Life":       hold(held.Append(nil)),
-		"a lock":     hold(cross.EncodeLock(partition, record.FirstLockTicket, 0, record.Lock{}.Append(nil))),
+		"a lock":     hold(cross.EncodeLock(partition, record.FirstLockVoucher, 0, record.Lock{}.Append(nil))),
 		"a trace":    named(record.NamedTrace(held.Life)),
 		"a mark":     named(record.MarkValue(ids.Erasure(record.ClockAt(startClock.Wall)))),
 		"an undoing": named(record.Tombstone(partition, id[:], time.Hour).Value),

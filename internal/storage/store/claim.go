@@ -9,7 +9,7 @@ import (
 
 // A call reserves memory for what it fetches and for its reply, as they grow. One that finds none
 // gives up all that it has, waits for a few times as much, and starts again. So no call waits while it
-// holds memory, keys or a generation, and those that start again do little work twice.
+// holds memory, keys or a memtable, and those that start again do little work twice.
 const (
 	// A fetched value is in its block and in its page, and a reply is made in one buffer and sent from another.
 	copiesInCall = 2

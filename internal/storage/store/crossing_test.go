@@ -288,7 +288,7 @@ func TestOnlyTheOwnerAnswersAVote(t *testing.T) {
 	}
 }
 
-func TestNoTicketCountsOnceItsHomeHasBeenAway(t *testing.T) {
+func TestNoVoucherCountsOnceItsHomeHasBeenAway(t *testing.T) {
 	o := newOffice(t)
 	o.lose = to("slow")
 	tag := o.begin("home", in("p", add("gold", 5)), in("slow", add("gold", 5)))
@@ -299,7 +299,7 @@ func TestNoTicketCountsOnceItsHomeHasBeenAway(t *testing.T) {
 	away := cluster.HashOf("home").Alone()
 	o.commitRecords(&record.Assign{HashRange: away, Shard: 1}, &record.Assign{HashRange: away, Shard: 0})
 	// The other owner has answered a vote meanwhile.
-	o.lose, o.mail = nil, []cross.Message{{Verb: cross.Abort, To: vote.From, From: vote.To, Name: vote.Name, Ticket: vote.Ticket}, unsent}
+	o.lose, o.mail = nil, []cross.Message{{Verb: cross.Abort, To: vote.From, From: vote.To, Name: vote.Name, Voucher: vote.Voucher}, unsent}
 	o.carryAll()
 	if o.want(tag, wire.Applied, 0); o.get("gold").Counter != 5 {
 		t.Error("the commit is half applied")

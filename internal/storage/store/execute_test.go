@@ -60,7 +60,7 @@ func sampleRecords() []record.Record {
 		&record.SetHorizon{Horizon: ids.Horizon{Edge: 5}}, &record.SetIssuer{Version: 50}, &record.RaiseEarliest{At: 5}, new(record.ComputeChecksum), &record.Switch{Kind: record.Thaw}, assignTo(0, 70),
 		&record.NamedID{Partition: []byte("p"), Name: []byte("id")}, &record.Expiry{Partition: []byte("p"), Keys: [][]byte{[]byte("k")}}, &record.Swept{Before: 5}, &record.SetFeed{Settings: hourOfFeed}, &record.SetFloors{Floors: feed.Floors{Time: 3}, Pressed: true}, &record.ArchivedUpTo{Time: 3, Ahead: 4}, &record.Loss{Before: 3, Era: 1, Since: 2}, &record.Level2Loss{Loss: record.Loss{Before: 3, Era: 1}}, &record.KeepCut{Name: someCut}, &record.Rewrite{Receipt: []byte("r"), Effects: record.Effects{Partition: []byte("p")}}, &record.LockStep{Act: record.TakeLock, Seen: 1 << 62, Receipt: []byte{}, Effects: record.Effects{Partition: []byte("other")}}, &record.Replay{Backup: "b"}, &record.StopReplay{Backup: "b", Phase: 1}, &record.FinishReplay{Backup: "b"},
 		&record.SetSlot{Slot: changes.Slot{Archive: "a", Time: 3}},
-		&record.Redecide{Decision: (&cross.Decision{Label: cross.Label("\x01i\x01h"), Guests: []cross.Guest{{Ticket: 1, Partition: []byte("g")}}}).Append(nil)},
+		&record.Redecide{Decision: (&cross.Decision{Label: cross.Label("\x01i\x01h"), Guests: []cross.Guest{{Voucher: 1, Partition: []byte("g")}}}).Append(nil)},
 		&record.Move{Message: move.Message{Verb: move.Surveyed, Version: 60, Body: []byte{}, Pending: []byte{}}},
 		&record.PendingRow{Space: record.SpaceHolds, Partition: []byte("p"), Name: make([]byte, 16), Content: []byte{}}, &record.SettleHold{Name: make([]byte, 16), Label: []byte("\x01i\x01h"), Waited: 4, Effects: record.Effects{Partition: []byte("p")}},
 	}

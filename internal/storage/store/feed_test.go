@@ -208,19 +208,21 @@ func (r *replica) idleFor(d time.Duration) {
 }
 
 // settleFeed flushes, and waits until the tables on disk are as the test wants them.
-func (r *replica) settleFeed(done func(marks []feed.Mark) bool) {
+func (r *replica) settleFeed(done func(milestones []feed.Milestone) bool) {
 	r.t.Helper()
 	r.flush()
-	for began := time.Now(); !done(r.Database().Tail.Marks()); time.Sleep(time.Millisecond) {
+	for began := time.Now(); !done(r.Database().Tail.Milestones()); time.Sleep(time.Millisecond) {
 		if time.Since(began) > patience {
-			r.t.Fatalf("the marks stay %+v", r.Database().Tail.Marks())
+			r.t.Fatalf("the milestones stay %+v", r.Database().Tail.Milestones())
 		}
 	}
 }
 
 func (r *replica) writeTable(ops ...wire.Op) wire.Version {
 	version := r.write(ops...).Version
-	r.settleFeed(func(marks []feed.Mark) bool { return len(marks) > 0 && marks[len(marks)-1].Version == version })
+	r.settleFeed(func(milestones []feed.Milestone) bool {
+		return len(milestones) > 0 && milestones[len(milestones)-1].Version == version
+	})
 	return version
 }
 
@@ -242,7 +244,7 @@ func TestTheFloorsRiseForAgeSizeAndRoom(t *testing.T) {
 		r.idleFor(time.Minute)
 		press(r)
 		r.idleFor(time.Second)
-		r.settleFeed(func(marks []feed.Mark) bool { return len(marks) == 1 && marks[0].Version > first })
+		r.settleFeed(func(milestones []feed.Milestone) bool { return len(milestones) == 1 && milestones[0].Version > first })
 		if slow.catchUp(r) != changes.TooOld || consumerFrom(startClock.Wall.UnixMilli()).catchUp(r) != changes.TooOld || quick.catchUp(r) != changes.Served || len(quick.records) != 1 {
 			t.Errorf("%s: the consumers have %+v and %+v", name, slow.records, quick.records)
 		}
@@ -272,7 +274,7 @@ func TestReplacedValuesStayUntilTheirOwnFloor(t *testing.T) {
 	if r.reopen(); omitted() != 0 {
 		t.Fatal("a value has gone early")
 	}
-	r.settleFeed(func(marks []feed.Mark) bool { return len(marks) == 3 })
+	r.settleFeed(func(milestones []feed.Milestone) bool { return len(milestones) == 3 })
 	r.idleFor(59 * time.Minute)
 	if r.flush(); omitted() != 0 {
 		t.Fatal("a value has gone for its age, before its record")
@@ -293,7 +295,7 @@ func TestAConsumerStartsAtATimeInJoinedTables(t *testing.T) {
 		r.writeTable(add("gold", 1))
 		r.idleFor(time.Second)
 	}
-	r.settleFeed(func(marks []feed.Mark) bool { return len(marks) < tables/2 })
+	r.settleFeed(func(milestones []feed.Milestone) bool { return len(milestones) < tables/2 })
 	for i := range tables + 1 {
 		c := consumerFrom(startClock.Wall.Add(time.Duration(i) * time.Second).UnixMilli())
 		if status := c.catchUp(r); status != changes.Served || len(c.records) != 2*(tables-i) {
@@ -339,7 +341,7 @@ func TestAFeedThatWasOffHasNoSilentGap(t *testing.T) {
 		t.Errorf("the consumers have %+v and %+v", c.records, fresh.records)
 	}
 	r.commitRecords(&record.SetFeed{})
-	r.settleFeed(func(marks []feed.Mark) bool { return len(marks) == 0 })
+	r.settleFeed(func(milestones []feed.Milestone) bool { return len(milestones) == 0 })
 }
 
 func TestARefusalWhileTheFeedIsOffIsAGapForAnArchive(t *testing.T) {

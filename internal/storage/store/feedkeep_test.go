@@ -58,7 +58,7 @@ func TestTheValuesOfARangeThatHasLeftStayWithTheirRecords(t *testing.T) {
 					t.Fatalf("the feed of the %s lacks the value after a restart", r.dir)
 				}
 			}
-			head.settleFeed(func(marks []feed.Mark) bool { return len(marks) == 2 })
+			head.settleFeed(func(milestones []feed.Milestone) bool { return len(milestones) == 2 })
 			press(head)
 			if head.idleFor(time.Minute); head.hasValue(version) || head.applied.Feed.Floors.Records < version {
 				t.Error("the value and its record have not gone together")
@@ -86,7 +86,7 @@ func TestWhatAnArchiveLacksGoesOnlyForItsAgeOrAtAnOperatorsWord(t *testing.T) {
 				version := r.writeTable(put("save", bytes.Repeat([]byte("s"), 1<<20)))
 				r.writeTable(put("save", nil))
 				r.reopen()
-				r.settleFeed(func(marks []feed.Mark) bool { return len(marks) == 2 })
+				r.settleFeed(func(milestones []feed.Milestone) bool { return len(milestones) == 2 })
 				r.clock.Shortage = Shortage{State: cluster.DiskFull, Node: "n1", Room: feed.Room{Scarce: true}}
 				r.idleFor(time.Minute)
 				r.NoteArchived(changes.Slot{Archive: "quick", Time: r.clock.Wall.UnixMilli()})

@@ -39,7 +39,7 @@ func (p *HeldPart) MayBeLost(homes *changes.Homes) bool {
 func (s *Shard) HeldParts() (parts []HeldPart) {
 	for _, h := range s.pending.Table().Holds() {
 		if h.Changes() && !h.IsLock() {
-			parts = append(parts, HeldPart{bytes.Clone(h.Partition), h.Ticket, bytes.Clone(h.Label.Home()), record.ClockAt(time.Unix(0, int64(h.Age)))})
+			parts = append(parts, HeldPart{bytes.Clone(h.Partition), h.Voucher, bytes.Clone(h.Label.Home()), record.ClockAt(time.Unix(0, int64(h.Age)))})
 		}
 	}
 	return parts

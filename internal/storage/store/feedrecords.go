@@ -48,7 +48,7 @@ func (x *callExecution) tendFeed() (archived bool) {
 	o.feedDueAt = x.now.Mono + tendFeedEvery
 	tail := x.Database().Tail
 	x.tendArchived(tail.TakeHeard())
-	if due, pressed := o.Meta.Feed.Due(tail.Marks(), int64(x.header.Time), x.now.Shortage.Room); due != o.Meta.Feed.Floors {
+	if due, pressed := o.Meta.Feed.Due(tail.Milestones(), int64(x.header.Time), x.now.Shortage.Room); due != o.Meta.Feed.Floors {
 		x.logAs(&record.SetFloors{Floors: due, Pressed: pressed}, 0)
 	}
 	return o.Meta.Feed.On() && tail.Archived()

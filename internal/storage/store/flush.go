@@ -22,7 +22,7 @@ func (s *Shard) flushNow() {
 	s.freeze()
 }
 
-// freeze ends the active generation and queues its flush.
+// freeze ends the active memtable and queues its flush.
 func (s *Shard) freeze() {
 	defer s.Use.FlushWanted.Store(false)
 	if s.frozenAt == s.applied.Position {
@@ -30,7 +30,7 @@ func (s *Shard) freeze() {
 	}
 	s.latches.breakIf((*longCall).defers)
 	d := s.Database()
-	g := &engine.Generation{Rows: s.rows.Freeze(s.applied.Version), IDs: s.ids.Freeze(), Meta: s.applied, Swept: s.expiries.swept, Tail: d.Tail, Feed: d.Tail.Freeze()}
+	g := &engine.Memtable{Rows: s.rows.Freeze(s.applied.Version), IDs: s.ids.Freeze(), Meta: s.applied, Swept: s.expiries.swept, Tail: d.Tail, Feed: d.Tail.Freeze()}
 	s.expiries.swept, g.Meta.Pending = 0, s.pending.Append(nil)
 	s.frozen++
 	s.frozenAt = s.applied.Position

@@ -21,7 +21,7 @@ func (x *callExecution) requestOf(m *cross.Message, memory *[]byte) []byte {
 		return m.Body
 	}
 	x.encoded = x.encoded[:0]
-	if held := x.head.Hold(m.Name, m.Ticket); held != nil {
+	if held := x.head.Hold(m.Name, m.Voucher); held != nil {
 		for i := range held.Uses {
 			if u := &held.Uses[i]; u.Mode == cross.Credits {
 				x.encoded = (&wire.Op{Code: wire.OpCredit, Key: u.Key, N: u.Amount}).Append(x.encoded)
@@ -80,7 +80,7 @@ func (x *callExecution) hold(r *request, m *cross.Message) error {
 	if err != nil {
 		return err
 	}
-	held := cross.Hold{Name: m.Name, Ticket: x.nextVersion(), Age: m.Age, Partition: r.Partition, Label: m.Label, Follows: len(x.ahead) > 0, Uses: x.uses}
+	held := cross.Hold{Name: m.Name, Voucher: x.nextVersion(), Age: m.Age, Partition: r.Partition, Label: m.Label, Follows: len(x.ahead) > 0, Uses: x.uses}
 	held.Life = x.lifeOf(r, m.Time)
 	if r.Kind == wire.KindRead {
 		err = x.readPart(r, m.Share)
@@ -166,7 +166,7 @@ func (x *callExecution) stage(r *request, held *cross.Hold) error {
 	if held.Follows {
 		state = following{&x.view, x.ahead, held.Uses}
 	}
-	result, err := x.runPart(state, r, held.Ticket)
+	result, err := x.runPart(state, r, held.Voucher)
 	switch {
 	// A size that rests on the holds ahead may never come true.
 	case errors.Is(err, errCannotFollow), held.Follows && (errors.Is(err, txn.ErrEffectsTooLarge) || err == nil && result.Size > wire.MaxPart):
@@ -210,7 +210,7 @@ func (f following) Get(name []byte, content bool, value *wire.Value) error {
 
 // waited returns how long ago a hold's call reached its home. One that a restore has brought is older than any of this cluster.
 func (x *callExecution) waited(held *cross.Hold) ids.Millis {
-	if held.Ticket <= x.overlay.Meta.Inherited {
+	if held.Voucher <= x.overlay.Meta.Inherited {
 		return x.header.Time
 	}
 	return max(x.header.Time-record.ClockAt(time.Unix(0, int64(held.Age))), 0)
@@ -219,7 +219,7 @@ func (x *callExecution) waited(held *cross.Hold) ids.Millis {
 // settle applies a part that its home has committed. No freeze and no full disk stops it, since the commit has happened.
 // Nor does a latch: a long call waits for the holds on its keys, and no hold begins on those.
 func (x *callExecution) settle(r *request, m *cross.Message) error {
-	if held := x.head.Hold(m.Name, m.Ticket); held != nil {
+	if held := x.head.Hold(m.Name, m.Voucher); held != nil {
 		if x.head.MustWait(held) {
 			return errHeld
 		}

@@ -68,7 +68,7 @@ func TestTurningTheFeedOnKeepsTheParts(t *testing.T) {
 	o.commitRecords(&record.SetFeed{Settings: hourOfFeed})
 	o.payAmongTrades()
 	o.chill()
-	o.settleFeed(func(marks []feed.Mark) bool { return len(marks) > 0 })
+	o.settleFeed(func(milestones []feed.Milestone) bool { return len(milestones) > 0 })
 	o.idleFor(2 * time.Hour)
 	wantParts(o.replica, 1, changes.Served, 4)
 	c := consumerFrom(changes.Oldest)
@@ -86,13 +86,13 @@ func TestKeptPartsGiveWayToTimeAndToAFullDisk(t *testing.T) {
 	} {
 		o := newOffice(t)
 		o.payAmongTrades()
-		o.settleFeed(func(marks []feed.Mark) bool { return len(marks) > 0 })
+		o.settleFeed(func(milestones []feed.Milestone) bool { return len(milestones) > 0 })
 		o.pass(2 * tendFeedEvery)
 		wantParts(o.replica, 1, changes.Served, 2)
 		press(&o.clock)
 		o.pass(2 * tendFeedEvery)
 		wantParts(o.replica, 1, changes.TooOld, 0)
-		o.settleFeed(func(marks []feed.Mark) bool { return len(marks) == 0 })
+		o.settleFeed(func(milestones []feed.Milestone) bool { return len(milestones) == 0 })
 	}
 }
 

@@ -78,7 +78,7 @@ func (h *latches) wouldChange(v *view, result *txn.Result) bool {
 	return latch != nil && !v.hasLatch && !latch.read && latch.span.ChangedBy(result)
 }
 
-// await parks a call until a latch ends. It keeps no memory and nothing that it has read, and so no generation.
+// await parks a call until a latch ends. It keeps no memory and nothing that it has read, and so no memtable.
 func (h *latches) await(call *Call, r *request, fetched *fetch) {
 	if call.Lease().Held() > 0 || fetched != nil {
 		if call.thwarted && call.long == nil {

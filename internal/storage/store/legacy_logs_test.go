@@ -76,7 +76,7 @@ func TestADatabaseKeepsItsFormatUntilItHasATaggedEntry(t *testing.T) {
 }
 
 func TestALockOfLevel1CanBeEnded(t *testing.T) {
-	const ticket = record.FirstLockTicket + 77
+	const voucher = record.FirstLockVoucher + 77
 	locked := func() *replica {
 		r := expiringReplica(t).raiseFrom("level1-lock")
 		r.chill()
@@ -84,7 +84,7 @@ func TestALockOfLevel1CanBeEnded(t *testing.T) {
 		return r
 	}
 	r, p := locked(), record.Effects{Partition: []byte("p")}
-	r.answers(ErrOldRestore, &record.Rewrite{Ticket: ticket, Effects: p}, &record.Rewrite{After: ticket, Effects: p})
+	r.answers(ErrOldRestore, &record.Rewrite{Voucher: voucher, Effects: p}, &record.Rewrite{After: voucher, Effects: p})
 	r.answers(nil, (&locker{r, r.Locks().Closed[0].Lock}).step(record.GiveUpLock))
 	r.wantGold(0)
 

@@ -63,7 +63,7 @@ func (s *Shard) Configure(c *cluster.Config) {
 		s.mover.survey = nil
 	}
 	s.doubt, s.shardCount, s.lostIn, s.mover.stirred = c.Doubt, c.Count, c.LostIn, true
-	if s.marked, s.recordedSpell = c.Spell.Moving(), 0; c.SpellIn == c.Epoch {
+	if s.spellKnown, s.recordedSpell = c.Spell.Moving(), 0; c.SpellIn == c.Epoch {
 		s.recordedSpell = c.Spell
 	}
 }
@@ -142,7 +142,7 @@ func (x *moveExecution) decodeMoves() (heard []record.Move) {
 // mayMove holds back a move that a rebuild has forgotten or a loss has brought back, until the service knows of it.
 func (x *moveExecution) mayMove() bool {
 	state := &x.overlay.Meta
-	known := x.marked || state.Moves.In == nil && state.Moves.Out == nil
+	known := x.spellKnown || state.Moves.In == nil && state.Moves.Out == nil
 	return known && !x.inDoubt(state) && !x.accessIn(state).LacksRestore()
 }
 

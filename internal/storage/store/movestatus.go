@@ -64,7 +64,7 @@ func (s *Shard) Spell() cluster.Spell {
 	if moving != s.spell.Moving() {
 		s.spell++
 	}
-	if !moving && !s.marked {
+	if !moving && !s.spellKnown {
 		return 0
 	}
 	if s.spell == 0 {

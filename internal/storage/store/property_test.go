@@ -117,7 +117,7 @@ func callOf(r *wire.Request) Call { return Call{Origin: r, Request: r.Append(nil
 func (c *chainTest) advance(r *replica, seq int) {
 	for int(r.Applied().Seq) < seq {
 		e := c.log[r.Applied().Seq]
-		// Parked calls hold generations in memory until they are collected, and the replicas share that memory.
+		// Parked calls hold memtables in memory until they are collected, and the replicas share that memory.
 		r.until(func() bool {
 			if c.collectAll(); r.Apply(e) {
 				return true

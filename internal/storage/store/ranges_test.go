@@ -147,7 +147,7 @@ func TestAFormerOwnerPassesEveryLetterOnOnce(t *testing.T) {
 		return entry
 	}
 	for _, repeated := range []bool{false, true} {
-		vote := cross.Message{Verb: cross.Vote, Repeated: repeated, To: []byte("p"), From: []byte("guest"), Ticket: 1}
+		vote := cross.Message{Verb: cross.Vote, Repeated: repeated, To: []byte("p"), From: []byte("guest"), Voucher: 1}
 		passed := hear(vote.Append(nil)).Letters
 		if len(passed) != 1 || passed[0].To != 7 {
 			t.Fatalf("%+v is passed on as %+v", vote, passed)

@@ -61,7 +61,7 @@ func (q *parking) suspend(w *scratch, call *Call, r *request, why error) error {
 		// The progress has the reply so far.
 		call.long.progress, v.replied, w.reply = v.progress, v.progress.ReplySize(), nil
 		v.dropPassedPages(r.ops)
-		// What it has read keeps all later generations in memory. It has progress to show for that, so it can read anew.
+		// What it has read keeps all later memtables in memory. It has progress to show for that, so it can read anew.
 		if v.advanced && v.fetch != nil && v.fetch.base < q.shard.flushed {
 			v.fetch, cold = nil, false
 		}

@@ -11,7 +11,7 @@ import (
 	"example.com/catena/internal/storage/store/record"
 )
 
-// The head sweeps two lists in the order of deadlines: the index on disk, and the timers of the generations in memory.
+// The head sweeps two lists in the order of deadlines: the index on disk, and the timers of the memtables in memory.
 // It makes calls of what it finds, which look at each row again and are parked like any other.
 //
 // Invariant: each key with a deadline is in the overlay, has a timer, lies in the index from the cursor on, or is in one of the sweep's batches.
@@ -91,7 +91,7 @@ func (e *expiries) findDeadlines(r engine.Reader) error {
 	return err
 }
 
-// releaseDeadlines comes before the release of the oldest generation, whose rows are then found only by the index.
+// releaseDeadlines comes before the release of the oldest memtable, whose rows are then found only by the index.
 func (e *expiries) releaseDeadlines() {
 	first, untaken := e.shard.rows.OldestDeadlines()
 	if e.first = e.first.Earlier(first); e.sweep != nil {

@@ -141,7 +141,7 @@ func (f *tableFile) push() error {
 		return nil
 	}
 	f.pushed = written
-	return f.job.InLane(func() error { return durable.WriteOut(f.File, written) })
+	return f.job.InTurn(func() error { return durable.WriteOut(f.File, written) })
 }
 
 // finish cuts off what a spare held before. A table is read from its end, so the old one would otherwise pass for this one.

@@ -27,7 +27,7 @@ type backing interface {
 	hurry()
 	// FlushSoon has the owner flush, when that suits the other shards.
 	flushSoon()
-	store(g *Generation) error
+	store(g *Memtable) error
 	read(use func(Reader) error) error
 	markDamaged(cause error) error
 
@@ -131,7 +131,7 @@ func (o onDisk) flushSoon() {
 	}
 }
 
-func (o onDisk) store(g *Generation) error { return o.d.flushWhenItFits(g) }
+func (o onDisk) store(g *Memtable) error { return o.d.flushWhenItFits(g) }
 
 func (o onDisk) markDamaged(cause error) error { return o.d.shard.env.markDamaged(o.d.Dir, cause) }
 

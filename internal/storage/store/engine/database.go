@@ -181,7 +181,7 @@ func (d *Database) Fail(err error) {
 // Damage marks the database as damaged: at once in memory, and soon on disk.
 // It then stays as it is until it is replaced, and does no more work.
 func (d *Database) Damage(cause error) {
-	// Whoever sees the damage may close the database at once, and must then wait for the mark.
+	// Whoever sees the damage may close the database at once, and must then wait for that file.
 	entered := d.Enter()
 	if d.damaged.Swap(true) {
 		if entered {

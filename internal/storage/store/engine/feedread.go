@@ -43,10 +43,10 @@ func (s *Tenant) FeedReach() changes.Reach {
 	v := tail.View()
 	reach := changes.Reach{Settings: v.Settings}
 	if v.On() {
-		reach.Since, reach.KeepValues = v.Oldest(tail.Marks(), v.Time).Time, v.Keep
+		reach.Since, reach.KeepValues = v.Oldest(tail.Milestones(), v.Time).Time, v.Keep
 		reach.Archives = v.Awaiting(v.Time)
 	}
-	reach.Bytes, reach.ValueBytes = v.Held(tail.Marks())
+	reach.Bytes, reach.ValueBytes = v.Held(tail.Milestones())
 	return reach
 }
 

@@ -8,8 +8,8 @@ import (
 	"example.com/catena/internal/storage/store/feed"
 )
 
-// writeFeed adds a generation's records to its flush, and the large values that its rows no longer have.
-func (w *flushWriter) writeFeed(b batch, g *Generation) error {
+// writeFeed adds a memtable's records to its flush, and the large values that its rows no longer have.
+func (w *flushWriter) writeFeed(b batch, g *Memtable) error {
 	if !w.inline {
 		g.Tail.Values(g.Feed, g.Meta.Feed.KeptValues(), w.packs.Keep)
 	}
@@ -49,32 +49,32 @@ func (d *Database) tendFeedTables() error {
 	}
 }
 
-// changeFeedTables notes the marks, and deletes the tables below the floor or else joins small ones. It reports whether it has done either.
+// changeFeedTables notes the milestones, and deletes the tables below the floor or else joins small ones. It reports whether it has done either.
 func (d *Database) changeFeedTables(state *feed.State) (changed bool, _ error) {
 	tables, err := d.Disk.Tables([]byte{feed.Space}, feed.End)
 	if err != nil {
 		return false, err
 	}
 	slices.SortFunc(tables, func(a, b disk.Table) int { return bytes.Compare(a.First, b.First) })
-	marks, dropped := make([]feed.Mark, len(tables)), 0
+	milestones, dropped := make([]feed.Milestone, len(tables)), 0
 	for i, t := range tables {
-		if marks[i], err = feed.MarkOf(t.Last, t.Size); err != nil {
+		if milestones[i], err = feed.MilestoneOf(t.Last, t.Size); err != nil {
 			return false, err
 		}
-		if marks[i].Version <= state.Floors.Records {
+		if milestones[i].Version <= state.Floors.Records {
 			dropped++
 		}
 	}
-	d.Tail.SetMarks(marks)
+	d.Tail.SetMilestones(milestones)
 	replace := func(tables []disk.Table, build func(*disk.Batch) error) error {
 		// A joined table's keys end with other counts of bytes, so the range goes by versions alone.
-		last, _ := feed.MarkOf(tables[len(tables)-1].Last, 0) // it has been read above
+		last, _ := feed.MilestoneOf(tables[len(tables)-1].Last, 0) // it has been read above
 		return d.Disk.Replace(d.ctx, tables[0].First, feed.After(last.Version), d.shard.env.Classes.flushes, build)
 	}
 	if dropped > 0 {
 		return true, replace(tables[:dropped], func(*disk.Batch) error { return nil })
 	}
-	from, to := state.Joinable(marks)
+	from, to := state.Joinable(milestones)
 	if from == to || d.Disk.Cramped() {
 		return false, nil
 	}

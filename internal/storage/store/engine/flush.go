@@ -27,7 +27,7 @@ func (d *Database) FlushSoon() { d.backing.flushSoon() }
 func (d *Database) FlushIsQueued() bool { return d.queued.Load() }
 
 // EnqueueFlush stores frozen changes, after the tasks before it.
-func (d *Database) EnqueueFlush(g *Generation) {
+func (d *Database) EnqueueFlush(g *Memtable) {
 	d.Enqueue(func() error { return d.backing.store(g) })
 }
 
@@ -75,9 +75,9 @@ func (d *Database) awaitFlush(ctx context.Context) error {
 	}
 }
 
-// Generation is all that changed between two flushes.
-type Generation struct {
-	Rows  *rows.Generation
+// Memtable is all that changed between two flushes.
+type Memtable struct {
+	Rows  *rows.Memtable
 	IDs   *ids.Generation
 	Meta  record.Meta
 	Swept wire.Deadline
@@ -85,7 +85,7 @@ type Generation struct {
 	Feed  *feed.Segment
 }
 
-func (d *Database) flush(g *Generation) error {
+func (d *Database) flush(g *Memtable) error {
 	if err := d.Disk.WaitForRoom(d.ctx, d.heldUp.Raise); err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (d *Database) flush(g *Generation) error {
 	return nil
 }
 
-func (d *Database) noteFlush(g *Generation) {
+func (d *Database) noteFlush(g *Memtable) {
 	d.Tail.Drop()
 	d.mu.Lock()
 	d.flushed++
@@ -143,7 +143,7 @@ type flushWriter struct {
 }
 
 // write makes a file of the IDs that extend SpaceTimely, one of deadlines, those of the feed, and one of all else but the large values.
-func (w *flushWriter) write(b batch, g *Generation) error {
+func (w *flushWriter) write(b batch, g *Memtable) error {
 	prefixes := g.Rows.DeletedPrefixes()
 	if w.deleted = len(prefixes) > 0; !w.inline {
 		w.packs.DropPrefixes(prefixes)
@@ -191,7 +191,7 @@ func (w *flushWriter) write(b batch, g *Generation) error {
 	return w.writeFeed(b, g)
 }
 
-func (w *flushWriter) writeRows(out rowWriter, g *rows.Generation, deadlines *[]IndexItem) error {
+func (w *flushWriter) writeRows(out rowWriter, g *rows.Memtable, deadlines *[]IndexItem) error {
 	var (
 		v               wire.Value
 		encoded, buffer []byte
@@ -221,5 +221,5 @@ func (w *flushWriter) writeRows(out rowWriter, g *rows.Generation, deadlines *[]
 	})
 }
 
-// FlushCount numbers a database's flushes since it was opened, and so its generations.
+// FlushCount numbers a database's flushes since it was opened, and so its memtables.
 type FlushCount uint64

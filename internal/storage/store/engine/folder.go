@@ -126,7 +126,7 @@ func (e *Env) expectEntry(dir string, least cluster.Seq) error {
 	})
 }
 
-// markDamaged leaves no mark for a block that cannot be read. Such a block gives no
+// markDamaged leaves no file for a block that cannot be read. Such a block gives no
 // wrong answer and may be readable at the next start, which may matter to the last copy.
 func (e *Env) markDamaged(dir string, cause error) error {
 	if durable.Unreadable(cause) {

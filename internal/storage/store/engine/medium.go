@@ -45,7 +45,7 @@ func (s *Tenant) AttachMedium(medium Medium, start Starter) error {
 	d := s.newDatabase()
 	d.backing, d.writer.inline = onMedium{d, medium, map[string]pairs.Map{}}, true
 	s.adopt(d, m, start)
-	return d.noteFeedMarks(medium.Load())
+	return d.noteFeedMilestones(medium.Load())
 }
 
 type onMedium struct {
@@ -77,7 +77,7 @@ func (o onMedium) flushSoon() {
 	}
 }
 
-func (o onMedium) store(g *Generation) error {
+func (o onMedium) store(g *Memtable) error {
 	var b mapBatch
 	if err := o.d.writer.write(&b, g); err != nil {
 		return err
@@ -88,7 +88,7 @@ func (o onMedium) store(g *Generation) error {
 	content := o.medium.Load().With(&b.Change)
 	o.medium.Store(g.Meta.Position, content)
 	o.d.noteFlush(g)
-	return o.d.noteFeedMarks(content)
+	return o.d.noteFeedMilestones(content)
 }
 
 func (o onMedium) checkpoint(dir string) error {
@@ -167,15 +167,15 @@ func (b *mapBatch) writeApart(_ int64, fill func(set func(key, value []byte) err
 	return fill(b.Set)
 }
 
-// noteFeedMarks takes each block on a medium as a table.
-func (d *Database) noteFeedMarks(content pairs.Map) error {
-	var marks []feed.Mark
+// noteFeedMilestones takes each block on a medium as a table.
+func (d *Database) noteFeedMilestones(content pairs.Map) error {
+	var milestones []feed.Milestone
 	for key, value := range content.Range([]byte{feed.Space}, feed.End) {
-		m, err := feed.MarkOf(key, int64(len(value)))
-		if marks = append(marks, m); err != nil {
+		m, err := feed.MilestoneOf(key, int64(len(value)))
+		if milestones = append(milestones, m); err != nil {
 			return err
 		}
 	}
-	d.Tail.SetMarks(marks)
+	d.Tail.SetMilestones(milestones)
 	return nil
 }

@@ -12,11 +12,11 @@ import (
 	"example.com/catena/internal/storage/store/packs"
 )
 
-// A generation of this size asks for a flush, which bounds the time that one takes.
-const MaxGeneration = 96 << 20
+// A memtable of this size asks for a flush, which bounds the time that one takes.
+const MaxMemtable = 96 << 20
 
-// leastGeneration is about what a shard's first changes take: a chunk each for rows, IDs and their index, and one for more rows or their order.
-const leastGeneration = arena.ChunkSize * 9 / 2
+// leastMemtable is about what a shard's first changes take: a chunk each for rows, IDs and their index, and one for more rows or their order.
+const leastMemtable = arena.ChunkSize * 9 / 2
 
 // sizes is bytes of table memory by what it takes to free them.
 type sizes struct {
@@ -126,7 +126,7 @@ func (m *Memory) Overrun() bool { return m.Dirty()+m.Cache.Load()-m.room() > m.T
 // that come during a stall. With many shards it is up to half of it, or else each shard's first change would cause one.
 func (m *Memory) FlushFrom() int64 {
 	limit := m.changeLimit()
-	return max(limit/3, min(m.count.Load()*leastGeneration, limit/2))
+	return max(limit/3, min(m.count.Load()*leastMemtable, limit/2))
 }
 
 // Press asks other shards for what the budget needs.
@@ -156,5 +156,5 @@ func (s *Tenant) FlushIsNear() bool {
 	all := m.Active.Load()
 	// In an even stream of flushes, the next shard has twice the mean.
 	amongNext := 5*all > 4*m.FlushFrom() && 4*own*(m.count.Load()+1) >= 5*all
-	return amongNext || own+2*packs.FullPack > MaxGeneration
+	return amongNext || own+2*packs.FullPack > MaxMemtable
 }

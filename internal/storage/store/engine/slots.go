@@ -27,7 +27,7 @@ type waitingFlush struct {
 // entries, a snapshot, a checksum or the log counts as having all the tables.
 func (w *waitingFlush) claim(now time.Time) float64 {
 	m, use := &w.shard.env.Memory, &w.shard.Use
-	bytes := max(use.Dirty(), leastGeneration)
+	bytes := max(use.Dirty(), leastMemtable)
 	if use.starved.Load() && bytes > m.part() || w.shard.Database().tasksWait() {
 		bytes = m.Tables()
 	}

@@ -40,9 +40,9 @@ func TestAFlushSlotGoesFirstToAShardThatWaitsAndThenToTheLargest(t *testing.T) {
 		slots.waiting = append(slots.waiting, w)
 		return w
 	}
-	small, large, starved := wait(0, leastGeneration, began), wait(1, 2<<20, began.Add(time.Minute)), wait(2, 400_000, began.Add(2*time.Minute))
+	small, large, starved := wait(0, leastMemtable, began), wait(1, 2<<20, began.Add(time.Minute)), wait(2, 400_000, began.Add(2*time.Minute))
 	old := wait(3, 0, began.Add(-10_000*time.Hour))
-	awaited, ended := wait(4, leastGeneration, began.Add(3*time.Minute)), make(chan struct{})
+	awaited, ended := wait(4, leastMemtable, began.Add(3*time.Minute)), make(chan struct{})
 	defer close(ended)
 	for range 2 {
 		awaited.shard.Database().Enqueue(func() error { <-ended; return nil })

@@ -169,7 +169,7 @@ func (s *Tenant) MakeWay(evenUnread bool) (freed bool, _ error) {
 	if err != nil || !evenUnread && !slices.Contains(names, DamagedFile) || !slices.ContainsFunc(names, IsTable) {
 		return false, err
 	}
-	// Without its tables and this mark, a start could take the folder for a new database.
+	// Without its tables and this file, a start could take the folder for a new database.
 	if !slices.Contains(names, DamagedFile) {
 		if err := e.markDamaged(d.Dir, errors.New("its tables have made way for a snapshot")); err != nil {
 			return false, err

@@ -15,7 +15,7 @@ const stuckAfter = 5 * time.Second
 
 var errStuck = fmt.Errorf("a flush is waiting: %w", syscall.ENOSPC)
 
-func (d *Database) flushWhenItFits(g *Generation) error {
+func (d *Database) flushWhenItFits(g *Memtable) error {
 	all := &d.shard.env.StuckFlushes
 	defer func() {
 		if d.stuck.Swap(false) {

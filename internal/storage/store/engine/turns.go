@@ -20,9 +20,9 @@ const roomPerByte = 2
 // LeastSwell is more than new chunks and a full batch of small rows add to that.
 const LeastSwell = record.FullEntry / 2
 
-// leastPart is two least generations. With less, a shard that has had
+// leastPart is two least memtables. With less, a shard that has had
 // one small write would have to wait for its flush before it took another entry.
-const leastPart = 2 * leastGeneration
+const leastPart = 2 * leastMemtable
 
 // turn is a shard's place in the line.
 type turn struct {

@@ -37,8 +37,8 @@ func After(version wire.Version) []byte {
 }
 
 // key returns that of a block with this last record, in a table that has so many bytes of large values up to there.
-// So the bounds of the tables give their marks, and a start reads none of them.
-func (m Mark) key() []byte {
+// So the bounds of the tables give their milestones, and a start reads none of them.
+func (m Milestone) key() []byte {
 	b := append(make([]byte, 0, keySize), Space)
 	for _, n := range [...]uint64{uint64(m.Version), uint64(m.Time), uint64(m.ValueBytes)} {
 		b = binary.BigEndian.AppendUint64(b, n)
@@ -46,13 +46,13 @@ func (m Mark) key() []byte {
 	return b
 }
 
-// MarkOf returns the mark of a table with this last key and size.
-func MarkOf(key []byte, size int64) (Mark, error) {
+// MilestoneOf returns the milestone of a table with this last key and size.
+func MilestoneOf(key []byte, size int64) (Milestone, error) {
 	if len(key) != keySize {
-		return Mark{}, errMalformed
+		return Milestone{}, errMalformed
 	}
 	number := binary.BigEndian.Uint64
-	return Mark{Version: wire.Version(number(key[1:])), Time: int64(number(key[9:])), Bytes: size, ValueBytes: int64(number(key[17:]))}, nil
+	return Milestone{Version: wire.Version(number(key[1:])), Time: int64(number(key[9:])), Bytes: size, ValueBytes: int64(number(key[17:]))}, nil
 }
 
 // block is some records in a row.
@@ -149,9 +149,9 @@ func Digest(scan Scan, floor wire.Version, add func([]byte)) error {
 func Join(scan Scan, tables []disk.Table, set func(key, value []byte) error) error {
 	var earlier int64
 	for _, t := range tables {
-		var m Mark
+		var m Milestone
 		err := scan(t.First, wire.After(t.Last), func(key, stored []byte) (_ bool, err error) {
-			if m, err = MarkOf(key, 0); err != nil {
+			if m, err = MilestoneOf(key, 0); err != nil {
 				return false, err
 			}
 			m.ValueBytes += earlier

@@ -9,8 +9,8 @@ import (
 	"example.com/catena/internal/base/wire"
 )
 
-// Mark is the end of one of a replica's tables. A floor rises from mark to mark, since only whole tables are deleted.
-type Mark struct {
+// Milestone is the end of one of a replica's tables. A floor rises from milestone to milestone, since only whole tables are deleted.
+type Milestone struct {
 	// Version and Time are those of its last record.
 	Version wire.Version
 	Time    int64
@@ -26,8 +26,8 @@ type Room struct {
 }
 
 // Held returns the bytes of the records and of the large values above the floors.
-func (s *State) Held(marks []Mark) (records, values int64) {
-	for _, m := range marks {
+func (s *State) Held(milestones []Milestone) (records, values int64) {
+	for _, m := range milestones {
 		if m.Version > s.Floors.Records {
 			records += m.Bytes
 		}
@@ -52,17 +52,17 @@ func (s *State) keptSince(now int64) int64 {
 }
 
 // Oldest returns where a consumer can begin without being overtaken by the floors at once.
-func (s *State) Oldest(marks []Mark, now int64) Floors {
-	return s.Whole().orAbove(s.floorsWithin(marks, now-s.Keep.Milliseconds(), changes.Now, s.Size-s.Size/sizeInGrace, s.Size))
+func (s *State) Oldest(milestones []Milestone, now int64) Floors {
+	return s.Whole().orAbove(s.floorsWithin(milestones, now-s.Keep.Milliseconds(), changes.Now, s.Size-s.Size/sizeInGrace, s.Size))
 }
 
 // Due returns the floors that the settings and the room call for, and whether the room does. A head asks once a second.
 //
 // Where room is scarce, history may take as much as it leaves free. What it frees counts for the room only a few seconds
 // later, so unless the disk is full it gives up at most a quarter at a time, beside what those seconds have brought.
-func (s *State) Due(marks []Mark, now int64, room Room) (due Floors, pressed bool) {
+func (s *State) Due(milestones []Milestone, now int64, room Room) (due Floors, pressed bool) {
 	kept, since := s.kept(), s.keptSince(now)
-	if records, values := s.Held(marks); s.Began != (Floors{}) && records+values <= partsKept.Size {
+	if records, values := s.Held(milestones); s.Began != (Floors{}) && records+values <= partsKept.Size {
 		// The parts from before the feed keep their own time and space, and no later record can go before them.
 		since = min(since, now-partsKept.Keep.Milliseconds())
 	}
@@ -70,15 +70,15 @@ func (s *State) Due(marks []Mark, now int64, room Room) (due Floors, pressed boo
 	if awaiting := s.Awaiting(now); len(awaiting) > 0 {
 		needed = awaiting[0].Time
 	}
-	due = s.floorsWithin(marks, since, needed, kept.Size, kept.Size)
+	due = s.floorsWithin(milestones, since, needed, kept.Size, kept.Size)
 	if !room.Scarce {
 		return due, false
 	}
-	marks = s.withLeftValues(marks)
-	records, values := s.Held(marks)
+	milestones = s.withLeftValues(milestones)
+	records, values := s.Held(milestones)
 	const lately = 2 * time.Second
-	older, _ := slices.BinarySearchFunc(marks, now-lately.Milliseconds(), func(m Mark, at int64) int { return cmp.Compare(m.Time, at) })
-	olderRecords, olderValues := s.Held(marks[:older])
+	older, _ := slices.BinarySearchFunc(milestones, now-lately.Milliseconds(), func(m Milestone, at int64) int { return cmp.Compare(m.Time, at) })
+	olderRecords, olderValues := s.Held(milestones[:older])
 	fits := func(older int64) int64 {
 		if room.Bytes <= 0 {
 			return 0
@@ -86,16 +86,16 @@ func (s *State) Due(marks []Mark, now int64, room Room) (due Floors, pressed boo
 		return max(room.Bytes/2, older-older/4)
 	}
 	mostRecords, mostValues := fits(olderRecords), fits(olderValues)
-	return due.orAbove(s.floorsWithin(marks, 0, needed, mostRecords, mostValues)), records > mostRecords || values > mostValues
+	return due.orAbove(s.floorsWithin(milestones, 0, needed, mostRecords, mostValues)), records > mostRecords || values > mostValues
 }
 
 // floorsWithin returns the lowest that leave no table which ends before a time, and at most so many bytes.
 // They stay below any table that reaches the needed time.
 // Large values have no age of their own: nothing records when one was replaced.
-func (s *State) floorsWithin(marks []Mark, since, needed, mostRecords, mostValues int64) Floors {
+func (s *State) floorsWithin(milestones []Milestone, since, needed, mostRecords, mostValues int64) Floors {
 	due := s.Floors
-	records, values := s.Held(marks)
-	for _, m := range marks {
+	records, values := s.Held(milestones)
+	for _, m := range milestones {
 		if m.Time >= needed {
 			break
 		}
@@ -112,11 +112,11 @@ func (s *State) floorsWithin(marks []Mark, since, needed, mostRecords, mostValue
 // The tables of a quiet shard are small, and would be very many. So a replica joins them, this many at a time.
 const joinedAtOnce = 16
 
-// Joinable returns adjacent tables that are worth making one of, if there are any. The floors must still find a mark near where they are due.
-func (s *State) Joinable(marks []Mark) (from, to int) {
+// Joinable returns adjacent tables that are worth making one of, if there are any. The floors must still find a milestone near where they are due.
+func (s *State) Joinable(milestones []Milestone) (from, to int) {
 	kept := s.kept()
-	for from = 0; from+joinedAtOnce <= len(marks); from++ {
-		group := marks[from : from+joinedAtOnce]
+	for from = 0; from+joinedAtOnce <= len(milestones); from++ {
+		group := milestones[from : from+joinedAtOnce]
 		var size, largest int64
 		for _, m := range group {
 			size, largest = size+m.Bytes, max(largest, m.Bytes)

@@ -143,7 +143,7 @@ func (r *Reader) begin() (changes.Status, error) {
 	case since == changes.Oldest && r.question.Parts:
 		version = v.Floors.Records
 	case since == changes.Oldest:
-		version = min(v.Oldest(r.Tail.Marks(), v.Time).Records, v.Version)
+		version = min(v.Oldest(r.Tail.Milestones(), v.Time).Records, v.Version)
 	case since < v.Floors.Time:
 		return changes.TooOld, nil
 	default:

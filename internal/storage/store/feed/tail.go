@@ -35,9 +35,9 @@ type Tail struct {
 	frozen []int64
 	header []byte
 
-	marks    atomic.Pointer[[]Mark]
-	archived atomic.Int32
-	end      atomic.Uint64
+	milestones atomic.Pointer[[]Milestone]
+	archived   atomic.Int32
+	end        atomic.Uint64
 
 	// copying is held by readers while they copy from the pool, and by a flush to take its segment from them.
 	copying sync.RWMutex
@@ -186,11 +186,11 @@ func (t *Tail) TakeHeard() (heard []changes.Slot) {
 	return heard
 }
 
-// SetMarks takes those of the tables on disk, in order. Any goroutine may call it, and Marks.
-func (t *Tail) SetMarks(marks []Mark) { t.marks.Store(&marks) }
+// SetMilestones takes those of the tables on disk, in order. Any goroutine may call it, and Milestones.
+func (t *Tail) SetMilestones(milestones []Milestone) { t.milestones.Store(&milestones) }
 
-// Marks returns what SetMarks was last given.
-func (t *Tail) Marks() []Mark { return *cmp.Or(t.marks.Load(), new([]Mark)) }
+// Milestones returns what SetMilestones was last given.
+func (t *Tail) Milestones() []Milestone { return *cmp.Or(t.milestones.Load(), new([]Milestone)) }
 
 func (g *Segment) size() int64 {
 	return int64(len(g.records.chunks)+len(g.values.chunks)) * arena.ChunkSize
@@ -262,7 +262,7 @@ func (t *Tail) Tables(g *Segment, floor wire.Version, room int64, write func(siz
 			for _, s := range blocks[:n] {
 				plain = g.records.read(t.pool, plain[:0], s.at, s.size)
 				stored = packing.append(stored[:0], block{s.after, plain})
-				if err := set(Mark{Version: s.last.Version, Time: s.last.Time, ValueBytes: int64(s.valueBytes - valuesBefore)}.key(), stored); err != nil {
+				if err := set(Milestone{Version: s.last.Version, Time: s.last.Time, ValueBytes: int64(s.valueBytes - valuesBefore)}.key(), stored); err != nil {
 					return err
 				}
 			}

@@ -41,17 +41,17 @@ func (s *State) lastDeparture() wire.Version {
 	return 0
 }
 
-// withLeftValues returns the marks, with the values that may stay only for a range that has left counted among their records.
-func (s *State) withLeftValues(marks []Mark) []Mark {
+// withLeftValues returns the milestones, with the values that may stay only for a range that has left counted among their records.
+func (s *State) withLeftValues(milestones []Milestone) []Milestone {
 	last := s.lastDeparture()
 	if last == 0 {
-		return marks
+		return milestones
 	}
-	marks = slices.Clone(marks)
-	for i := 0; i < len(marks) && marks[i].Version <= s.Floors.Values; i++ {
-		if marks[i].Bytes += marks[i].ValueBytes; marks[i].Version >= last {
+	milestones = slices.Clone(milestones)
+	for i := 0; i < len(milestones) && milestones[i].Version <= s.Floors.Values; i++ {
+		if milestones[i].Bytes += milestones[i].ValueBytes; milestones[i].Version >= last {
 			break
 		}
 	}
-	return marks
+	return milestones
 }

@@ -108,7 +108,7 @@ func (w *Writer) Write(batch *disk.Batch, drafts []Draft) (count int, size int64
 	}
 	rest := values
 	for i := range drafts {
-		n := drafts[i].mark(rest)
+		n := drafts[i].locate(rest)
 		if err := drafts[i].finish(batch, rest[:n]); err != nil {
 			return 0, 0, err
 		}
@@ -118,8 +118,8 @@ func (w *Writer) Write(batch *disk.Batch, drafts []Draft) (count int, size int64
 	return len(values), all, writePacks(batch, rest)
 }
 
-// mark notes where the draft has each of the values, and returns how many there are up to the last of those.
-func (d *Draft) mark(values []pending) (n int) {
+// locate notes where the draft has each of the values, and returns how many there are up to the last of those.
+func (d *Draft) locate(values []pending) (n int) {
 	for _, v := range d.Values {
 		i, found := slices.BinarySearchFunc(values, v.Name, func(p pending, name []byte) int { return bytes.Compare(p.name, name) })
 		if found {

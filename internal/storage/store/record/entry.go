@@ -109,7 +109,7 @@ type Asks struct {
 	Checksum bool
 	// Flush is for the sake of the space that it frees.
 	Flush bool
-	// Freeze ends a generation at this very entry.
+	// Freeze ends a memtable at this very entry.
 	Freeze bool
 	// Keep is the name of a cut.
 	Keep string

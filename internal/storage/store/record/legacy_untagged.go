@@ -89,21 +89,21 @@ func versionInVerdict(verdict []byte) wire.Version {
 
 // These bytes precede the optional parts of an untagged meta. No Stage has their numbers.
 const (
-	thawedMark = 0xfd
-	frozenMark = 0xfe
-	issuerMark = 0xff
+	thawedTag = 0xfd
+	frozenTag = 0xfe
+	issuerTag = 0xff
 )
 
 func (m *Meta) decodeUntagged(d *wire.Decoder) {
-	skip := func(mark byte) bool { return d.More() && d.Unread()[0] == mark && d.Byte() == mark }
+	skip := func(tag byte) bool { return d.More() && d.Unread()[0] == tag && d.Byte() == tag }
 	m.decodePlace(d)
 	m.Version = wire.Version(d.Uvarint())
 	m.Horizon.Decode(d)
-	if skip(issuerMark) {
+	if skip(issuerTag) {
 		m.Issuer = decodeIssuer(d)
 	}
 	o := &m.Origin
-	if o.Frozen = skip(frozenMark); o.Frozen || skip(thawedMark) {
+	if o.Frozen = skip(frozenTag); o.Frozen || skip(thawedTag) {
 		o.Switches = d.Uvarint()
 	}
 	if !d.More() {

@@ -38,14 +38,14 @@ func appendUntagged(payload []byte, record Record) []byte {
 func (m *Meta) appendUntagged(b []byte) []byte {
 	b = m.Horizon.Append(appendUvarints(m.appendPlace(b), uint64(m.Version)))
 	if m.Issuer != (cluster.Issuer{}) {
-		b = appendIssuer(append(b, issuerMark), m.Issuer)
+		b = appendIssuer(append(b, issuerTag), m.Issuer)
 	}
 	o := &m.Origin
 	switch {
 	case o.Frozen:
-		b = appendUvarints(append(b, frozenMark), o.Switches)
+		b = appendUvarints(append(b, frozenTag), o.Switches)
 	case o.Switches > 0:
-		b = appendUvarints(append(b, thawedMark), o.Switches)
+		b = appendUvarints(append(b, thawedTag), o.Switches)
 	}
 	if o.Stage == Used {
 		return b

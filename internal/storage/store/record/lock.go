@@ -46,8 +46,8 @@ type Spell struct {
 	Before int64        `json:"before_ms,omitzero"`
 }
 
-// FirstLockTicket is above every version, so no call's hold waits for its turn behind a lock.
-const FirstLockTicket wire.Version = 1 << 63
+// FirstLockVoucher is above every version, so no call's hold waits for its turn behind a lock.
+const FirstLockVoucher wire.Version = 1 << 63
 
 // Append encodes l.
 func (l Lock) Append(b []byte) []byte {
@@ -65,13 +65,13 @@ func decodeLock(d *wire.Decoder) (l Lock) {
 	return l
 }
 
-// LockOf reads a hold that is a lock. One of level 1 has only a random ticket, and does not say what was done under it.
+// LockOf reads a hold that is a lock. One of level 1 has only a random voucher, and does not say what was done under it.
 func LockOf(h *cross.Hold) Lock {
 	d := wire.NewDecoder(h.Notes)
 	if l := decodeLock(&d); d.Err() == nil {
 		return l
 	}
-	return Lock{Owner: uint64(h.Ticket), Content: Torn}
+	return Lock{Owner: uint64(h.Voucher), Content: Torn}
 }
 
 // lockHistory is what a shard remembers of locks, so that it can judge the steps that come late. Such a step names the
@@ -118,11 +118,11 @@ func (l *Locks) Of(partition []byte) (_ Lock, has bool) {
 	return Lock{}, false
 }
 
-// setLock adds the change of a partition's lock, which ends if the ticket is zero.
-func (r *Reader) setLock(partition []byte, ticket wire.Version, state []byte) {
+// setLock adds the change of a partition's lock, which ends if the voucher is zero.
+func (r *Reader) setLock(partition []byte, voucher wire.Version, state []byte) {
 	lock := PendingRow{Space: SpaceHolds, Partition: partition, Name: new(cross.LockName(partition))[:]}
-	if ticket != 0 {
-		lock.Content = cross.EncodeLock(partition, ticket, cross.Age(int64(r.Time)*int64(time.Millisecond)), state)
+	if voucher != 0 {
+		lock.Content = cross.EncodeLock(partition, voucher, cross.Age(int64(r.Time)*int64(time.Millisecond)), state)
 	}
 	lock.apply(r)
 }

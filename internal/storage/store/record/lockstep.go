@@ -116,7 +116,7 @@ func (s *LockStep) apply(r *Reader) {
 		// It leaves an empty shard fit for a restore.
 		return
 	case TakeLock, WriteLocked:
-		r.setLock(s.Partition, FirstLockTicket, s.Lock.Append(nil))
+		r.setLock(s.Partition, FirstLockVoucher, s.Lock.Append(nil))
 	case OpenRestored:
 		history.Opened = append(slices.Clone(history.Opened[max(len(history.Opened)+1-mostOpened, 0):]), s.Owner)
 		r.setLock(s.Partition, 0, nil)

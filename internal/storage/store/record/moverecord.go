@@ -149,7 +149,7 @@ func (m *Meta) yield(word cluster.Ownership, owned bool) {
 	m.Ranges = m.Ranges.With(word)
 }
 
-// SpacePrefixes marks a MovedChange that deletes a prefix.
+// SpacePrefixes is that of a MovedChange that deletes a prefix.
 const SpacePrefixes rows.Space = 'p'
 
 // MovedChange says what a row has at its place in a copy. Later ones replace it.

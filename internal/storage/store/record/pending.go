@@ -8,7 +8,7 @@ import (
 )
 
 // Holds and decisions are rows of their partitions, named by their attempts. They are not kept with the other
-// rows, but in a cross.Table, which each flush stores in the meta. So one that ends within a generation costs the disk nothing.
+// rows, but in a cross.Table, which each flush stores in the meta. So one that ends within a memtable costs the disk nothing.
 const (
 	SpaceHolds     rows.Space = 'h'
 	SpaceDecisions rows.Space = 'j'

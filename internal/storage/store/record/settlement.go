@@ -45,7 +45,7 @@ func Settle(pending [][]byte, partition []byte) ([]*Settlement, error) {
 			if held.IsLock() && (len(partition) == 0 || bytes.Equal(partition, held.Partition)) {
 				return nil, fmt.Errorf("the partition %q is in the middle of a restore, which must be finished first", held.Partition)
 			}
-			if g := all.Committed(held.Name, held.Ticket); g != nil && (len(partition) == 0 || bytes.Equal(partition, held.Partition)) {
+			if g := all.Committed(held.Name, held.Voucher); g != nil && (len(partition) == 0 || bytes.Equal(partition, held.Partition)) {
 				s.add(held, g.Moved)
 			}
 		}
@@ -74,12 +74,12 @@ func (s *Settlement) add(held *cross.Hold, moved []byte) {
 		s.prefixes = append(s.prefixes, stored(prefix))
 	}
 	for _, w := range writes {
-		w.Value.Version = held.Ticket
+		w.Value.Version = held.Voucher
 		s.edits = append(s.edits, edit{stored(w.Key), Row{KeyRow, held.Partition, w.Key, w.Value}, false})
 	}
 	for _, u := range held.Uses {
 		if u.Mode == cross.Credits {
-			amount := wire.Value{Kind: wire.Counter, Version: held.Ticket, Counter: u.Amount}
+			amount := wire.Value{Kind: wire.Counter, Version: held.Voucher, Counter: u.Amount}
 			s.edits = append(s.edits, edit{stored(u.Key), Row{KeyRow, held.Partition, u.Key, amount}, true})
 		}
 	}

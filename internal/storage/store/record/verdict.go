@@ -16,13 +16,13 @@ import (
 // The list has the guests, and may end with an empty name and a stamp. Release 0.6.0 takes those for guests, so it can read every verdict.
 //
 // A body has bytes that a player has chosen, so its fingerprint is 127 bits of a SHA-256. The other bit is
-// longMark. It tells that form from the short one, in which the outcome's status lies at its place.
+// longBit. It tells that form from the short one, in which the outcome's status lies at its place.
 const (
 	FingerprintSize     = 8
 	longFingerprintSize = 16
-	longMark            = wire.ReplayBit
-	// guestsMark, which is no status, comes before the list.
-	guestsMark = 0x7f
+	longBit             = wire.ReplayBit
+	// guestsTag, which is no status, comes before the list.
+	guestsTag = 0x7f
 )
 
 // The short fingerprints. Any other is a body's LegacyHash.
@@ -46,7 +46,7 @@ func appendFingerprint(b []byte, r *wire.Request) []byte {
 	h.Write(r.Guards)
 	h.Write(r.Ops)
 	h.Sum(sum[:0])
-	sum[FingerprintSize] |= longMark
+	sum[FingerprintSize] |= longBit
 	return append(b, sum[:longFingerprintSize]...)
 }
 
@@ -85,7 +85,7 @@ func AppendFullVerdict(b []byte, r *wire.Request, ops []wire.Op, o *wire.Outcome
 	if stamp != nil {
 		guests = append(guests, nil, stamp)
 	}
-	return slices.Insert(b, start+fingerprintLength(b[start:]), wire.AppendList(append(space[:0], guestsMark), guests)...)
+	return slices.Insert(b, start+fingerprintLength(b[start:]), wire.AppendList(append(space[:0], guestsTag), guests)...)
 }
 
 // GuestsIn returns the other partitions of the verdict's commit, or nil.
@@ -96,7 +96,7 @@ func GuestsIn(verdict []byte) [][]byte {
 
 func listIn(verdict []byte) (guests [][]byte, stamp []byte) {
 	d := wire.NewDecoder(verdict[fingerprintLength(verdict):])
-	if d.Byte() != guestsMark {
+	if d.Byte() != guestsTag {
 		return nil, nil
 	}
 	for n := d.Uvarint(); n > 0 && d.Err() == nil; n-- {
@@ -122,7 +122,7 @@ func IsSameUse(row, verdict []byte) bool {
 // outcomeAt returns the length of all that comes before the outcome, or of the whole if that is malformed.
 func outcomeAt(verdict []byte) int {
 	at := fingerprintLength(verdict)
-	if len(verdict) <= at || verdict[at] != guestsMark {
+	if len(verdict) <= at || verdict[at] != guestsTag {
 		return at
 	}
 	d := wire.NewDecoder(verdict[at+1:])
@@ -136,7 +136,7 @@ func outcomeAt(verdict []byte) int {
 }
 
 func fingerprintLength(verdict []byte) int {
-	if len(verdict) > FingerprintSize && verdict[FingerprintSize]&longMark != 0 {
+	if len(verdict) > FingerprintSize && verdict[FingerprintSize]&longBit != 0 {
 		return longFingerprintSize
 	}
 	return FingerprintSize

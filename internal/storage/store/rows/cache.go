@@ -5,17 +5,17 @@ import (
 )
 
 // cached is an element of the cache's queue: a chunk of records, or the cuts of
-// a released generation, which stand behind every record that they hide.
+// a released memtable, which stand behind every record that they hide.
 type cached struct {
 	span     arena.Span
 	cuts     *Cuts
 	cutsSize int64
 }
 
-// Release turns the oldest generation into cache. It must be on disk. If memory
+// Release turns the oldest memtable into cache. It must be on disk. If memory
 // is short it is the first to be evicted, so rows that are only written push out none that are read.
 func (t *Table) Release(short bool) {
-	t.spills = append(t.spills, t.generations[0].spills...)
+	t.spills = append(t.spills, t.memtables[0].spills...)
 	t.enqueueOldest(short)
 }
 
@@ -31,12 +31,12 @@ func (t *Table) dropSpills() {
 	}
 	for _, ref := range step {
 		r := recordAt(t.pool, ref)
-		if r.kind() != spilled || r.marks&(markRead|markReplaced) == markRead {
+		if r.kind() != spilled || r.flags&(flagRead|flagReplaced) == flagRead {
 			continue
 		}
-		if r.marks&markReplaced == 0 {
+		if r.flags&flagReplaced == 0 {
 			t.index.Delete(r.hash(), ref)
-			r.marks |= markReplaced
+			r.flags |= flagReplaced
 			t.deadSize += r.footprint()
 		}
 		freed := r.freeSpill(t.pool)
@@ -45,9 +45,9 @@ func (t *Table) dropSpills() {
 }
 
 func (t *Table) enqueueOldest(short bool) {
-	g := t.generations[0]
-	t.generations[0] = nil
-	t.generations = t.generations[1:]
+	g := t.memtables[0]
+	t.memtables[0] = nil
+	t.memtables = t.memtables[1:]
 	g.leaves.log.Free(t.pool)
 	for i, span := range g.log.Spans {
 		if short {
@@ -84,7 +84,7 @@ func (t *Table) Wasteful() bool {
 // dead, so do all that were ever read, since copying eight rows costs far less than reading one again.
 // While it is Wasteful, all do.
 //
-// The large values of released generations go before any chunk, which may hold their records.
+// The large values of released memtables go before any chunk, which may hold their records.
 func (t *Table) Evict() bool {
 	if len(t.spills) > 0 {
 		t.dropSpills()
@@ -101,9 +101,9 @@ func (t *Table) Evict() bool {
 	switch {
 	case t.Wasteful():
 	case 8*t.deadSize > t.cacheSize:
-		needed = markRead
+		needed = flagRead
 	default:
-		needed = markUsed
+		needed = flagUsed
 	}
 	oldest := t.queue.PopFront()
 	if oldest.cuts != nil {
@@ -115,13 +115,13 @@ func (t *Table) Evict() bool {
 	var buffer [256]uint64
 	hashes := buffer[:0]
 	eachRecord(t.pool, oldest.span, func(_ arena.Ref, r *record) {
-		if r.marks&markReplaced == 0 {
+		if r.flags&flagReplaced == 0 {
 			hashes = append(hashes, r.hash())
 		}
 	})
 	t.index.Touch(hashes)
 	eachRecord(t.pool, oldest.span, func(ref arena.Ref, r *record) {
-		if r.marks&markReplaced == 0 {
+		if r.flags&flagReplaced == 0 {
 			hash := hashes[0]
 			hashes = hashes[1:]
 			if t.spareOrUnlink(hash, ref, r, needed) {
@@ -138,15 +138,15 @@ func (t *Table) Evict() bool {
 	return true
 }
 
-// spareOrUnlink copies a record that has the needed marks, and reports whether it did. The copy takes over its spill.
+// spareOrUnlink copies a record that has the needed flags, and reports whether it did. The copy takes over its spill.
 func (t *Table) spareOrUnlink(hash uint64, ref arena.Ref, r *record, needed uint8) bool {
 	var k Key
 	k.Space, k.Partition, k.Name = split(r.key())
-	if r.marks&needed != needed || t.cuts.hide(&k, r.local) {
+	if r.flags&needed != needed || t.cuts.hide(&k, r.local) {
 		t.index.Delete(hash, ref)
 		return false
 	}
-	r.marks &^= markUsed
+	r.flags &^= flagUsed
 	to := t.filling.Append(t.pool, int(r.size))
 	copy(t.pool.Bytes(to, int(r.size)), r.bytes())
 	t.index.Move(hash, ref, to)

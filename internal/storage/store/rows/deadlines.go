@@ -7,9 +7,9 @@ import (
 	"example.com/catena/internal/storage/store/arena"
 )
 
-// deadlines queues a generation's records that expire. Only the owner uses it.
+// deadlines queues a memtable's records that expire. Only the owner uses it.
 //
-// A record with markQueued has a timer that is no later than its deadline. So a key that is renewed in place needs no other.
+// A record with flagQueued has a timer that is no later than its deadline. So a key that is renewed in place needs no other.
 type deadlines struct {
 	timers timers
 	// first is the earliest that any record has had.
@@ -36,7 +36,7 @@ func (*timers) Push(any)             { panic("rows: timers grow by add") }
 func (*timers) Pop() any             { panic("rows: timers shrink by dropFirst") }
 
 func (h *timers) add(ref arena.Ref, r *record) {
-	r.marks |= markQueued
+	r.flags |= flagQueued
 	*h = append(*h, timer{r.deadline(), ref})
 	heap.Fix(h, len(*h)-1)
 }
@@ -56,10 +56,10 @@ func (h *timers) next() wire.Deadline {
 	return (*h)[0].at
 }
 
-// noteDeadline follows each value with a deadline that is stored in a record of the active generation, which had before until then.
+// noteDeadline follows each value with a deadline that is stored in a record of the active memtable, which had before until then.
 func (t *Table) noteDeadline(ref arena.Ref, r *record, before wire.Deadline) {
 	g := t.active()
-	if d := &g.deadlines; r.marks&markQueued == 0 || r.deadline().Before(before) {
+	if d := &g.deadlines; r.flags&flagQueued == 0 || r.deadline().Before(before) {
 		d.timers.add(ref, r)
 		d.first = d.first.Earlier(r.deadline())
 		g.groupsSize += timerOverhead
@@ -72,28 +72,28 @@ func (t *Table) TimersMade() uint64 { return t.timersMade }
 
 // NextDeadline is no later than that of any row which is not released, apart from those that TakeDue has given out.
 func (t *Table) NextDeadline() (next wire.Deadline) {
-	for _, g := range t.generations {
+	for _, g := range t.memtables {
 		next = next.Earlier(g.deadlines.timers.next())
 	}
 	return next
 }
 
-// OldestDeadlines returns the earliest deadline in the generation that is released next, and the earliest that TakeDue has not given out.
+// OldestDeadlines returns the earliest deadline in the memtable that is released next, and the earliest that TakeDue has not given out.
 func (t *Table) OldestDeadlines() (first, untaken wire.Deadline) {
-	d := &t.generations[0].deadlines
+	d := &t.memtables[0].deadlines
 	return d.first, d.timers.next()
 }
 
 // TakeDue looks at no more than so many rows that are not released, and gives out those that expire before due. The stored key is valid during the call.
 func (t *Table) TakeDue(due wire.Deadline, most int, take func(stored []byte, at wire.Deadline)) {
-	for _, g := range t.generations {
+	for _, g := range t.memtables {
 		for d := &g.deadlines; most > 0 && d.timers.next().Before(due); most-- {
 			ref := d.timers[0].ref
 			r := recordAt(t.pool, ref)
 			d.timers.dropFirst()
-			d.taken, r.marks = true, r.marks&^markQueued
+			d.taken, r.flags = true, r.flags&^flagQueued
 			switch at := r.deadline(); {
-			case at == 0 || r.marks&markReplaced != 0:
+			case at == 0 || r.flags&flagReplaced != 0:
 			case at.Before(due):
 				take(r.key(), at)
 			default:
@@ -105,7 +105,7 @@ func (t *Table) TakeDue(due wire.Deadline, most int, take func(stored []byte, at
 
 // Requeue undoes TakeDue.
 func (t *Table) Requeue() {
-	for _, g := range t.generations {
+	for _, g := range t.memtables {
 		d := &g.deadlines
 		if !d.taken {
 			continue
@@ -113,7 +113,7 @@ func (t *Table) Requeue() {
 		d.timers, d.taken = d.timers[:0], false
 		for _, span := range g.log.Spans {
 			eachRecord(t.pool, span, func(ref arena.Ref, r *record) {
-				if r.deadline() != 0 && r.marks&markReplaced == 0 {
+				if r.deadline() != 0 && r.flags&flagReplaced == 0 {
 					d.timers.add(ref, r)
 				}
 			})

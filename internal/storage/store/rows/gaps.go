@@ -19,7 +19,7 @@ const (
 
 // Gap is a range of a partition in which a scan found only dead rows on the
 // disk, so that later scans need not pass them again. Every live name in it is
-// among those that Added returns. That holds until a generation is released.
+// among those that Added returns. That holds until a memtable is released.
 type Gap struct {
 	// An empty End is no end.
 	Start, End []byte
@@ -28,11 +28,11 @@ type Gap struct {
 }
 
 // Gaps returns a partition's gaps, in order. They do not touch each other.
-func (t *Table) Gaps(partition []byte) []Gap { return t.generations[0].gaps[string(partition)] }
+func (t *Table) Gaps(partition []byte) []Gap { return t.memtables[0].gaps[string(partition)] }
 
 // AddGap records a gap, unless the partition has enough larger ones. It copies the names.
 func (t *Table) AddGap(partition []byte, gap Gap) {
-	g := t.generations[0]
+	g := t.memtables[0]
 	before := g.gaps[string(partition)]
 	var gaps []Gap
 	for _, old := range before {

@@ -11,8 +11,8 @@ import (
 	"example.com/catena/internal/storage/store/arena"
 )
 
-// Generation is the changes between two flushes.
-type Generation struct {
+// Memtable is the changes between two flushes.
+type Memtable struct {
 	pool *arena.Pool
 	// after is below its rows' local versions, and at or above all earlier ones.
 	after wire.Version
@@ -25,7 +25,7 @@ type Generation struct {
 	last   *group
 	// leaves holds the groups' lists and sets of names. Only the owner adds to it.
 	leaves leafSpace
-	// gaps is by partition. Only the oldest generation has any, so each release drops them all.
+	// gaps is by partition. Only the oldest memtable has any, so each release drops them all.
 	gaps map[string][]Gap
 	// spills has the records that hold a spilled value, or did.
 	spills    []arena.Ref
@@ -54,15 +54,15 @@ const (
 // tables' own memory rather than in it, and their flush makes several more copies of each.
 const cutWeight = 4
 
-func newGeneration(p *arena.Pool, after wire.Version) *Generation {
-	return &Generation{pool: p, after: after, leaves: leafSpace{pool: p}}
+func newMemtable(p *arena.Pool, after wire.Version) *Memtable {
+	return &Memtable{pool: p, after: after, leaves: leafSpace{pool: p}}
 }
 
-func (g *Generation) size() int64 {
+func (g *Memtable) size() int64 {
 	return g.log.Size() + g.leaves.log.Size() + g.spillSize + g.cutsSize + g.groupsSize
 }
 
-func (g *Generation) add(k *Key, v *wire.Value, local wire.Version) (arena.Ref, *record) {
+func (g *Memtable) add(k *Key, v *wire.Value, local wire.Version) (arena.Ref, *record) {
 	ref, r := appendRecord(g.pool, &g.log, k, v, local)
 	prefix := r.key()[:keyHeader+len(k.Partition)]
 	if g.last == nil || g.last.prefix != string(prefix) {
@@ -81,8 +81,8 @@ func (g *Generation) add(k *Key, v *wire.Value, local wire.Version) (arena.Ref, 
 	return ref, r
 }
 
-// noteSpill follows each value that is stored in one of the generation's records.
-func (g *Generation) noteSpill(ref arena.Ref, r *record) {
+// noteSpill follows each value that is stored in one of the memtable's records.
+func (g *Memtable) noteSpill(ref arena.Ref, r *record) {
 	if r.kind() == spilled {
 		g.spills = append(g.spills, ref)
 		g.spillSize += r.spillSize()
@@ -90,13 +90,13 @@ func (g *Generation) noteSpill(ref arena.Ref, r *record) {
 	}
 }
 
-func (g *Generation) addCut(partition, prefix []byte, version wire.Version) {
+func (g *Memtable) addCut(partition, prefix []byte, version wire.Version) {
 	g.cuts.Add(partition, prefix, version)
 	g.cutsSize += cutWeight * (cutOverhead + 2*int64(len(partition)+len(prefix)))
 }
 
-// DeletedPrefixes returns the stored form of the generation's cuts, in order, none inside another.
-func (g *Generation) DeletedPrefixes() [][]byte {
+// DeletedPrefixes returns the stored form of the memtable's cuts, in order, none inside another.
+func (g *Memtable) DeletedPrefixes() [][]byte {
 	var all, outer [][]byte
 	for partition, cuts := range g.cuts.partitions {
 		for c := range cuts.all {
@@ -112,7 +112,7 @@ func (g *Generation) DeletedPrefixes() [][]byte {
 	return outer
 }
 
-// Row is a change in a frozen generation. It is valid until that is released.
+// Row is a change in a frozen memtable. It is valid until that is released.
 type Row struct {
 	pool   *arena.Pool
 	record *record
@@ -140,8 +140,8 @@ func (r Row) Bytes(buffer *[]byte) []byte {
 }
 
 // Each visits the last value of each changed key in the order of the stored
-// keys, leaving out those that the generation's own cuts hide.
-func (g *Generation) Each(visit func(Row) error) error {
+// keys, leaving out those that the memtable's own cuts hide.
+func (g *Memtable) Each(visit func(Row) error) error {
 	var order []sortKey
 	byPrefix := func(a, b *group) int { return strings.Compare(a.prefix, b.prefix) }
 	for _, group := range slices.SortedFunc(maps.Values(g.groups), byPrefix) {

@@ -14,14 +14,14 @@ const (
 	maxPending      = 256
 )
 
-// removal marks a pending Ref whose name is to be removed. Refs are multiples of eight.
+// removal is set in a pending Ref whose name is to be removed. Refs are multiples of eight.
 const removal arena.Ref = 1
 
-// added is the live names of one partition that a generation may have added to
+// added is the live names of one partition that a memtable may have added to
 // those on the disk. A scan finds all other names there, so a write to a key
 // that is known to exist costs nothing here, and a deleted name is not walked.
 //
-// Only the owner uses it, also once the generation is frozen.
+// Only the owner uses it, also once the memtable is frozen.
 type added struct {
 	nameSet
 	// pending has the changes that the set has yet to take, in their order.
@@ -49,7 +49,7 @@ func (a *added) catchUp(space *leafSpace) {
 }
 
 // dataGroup returns the group of a partition's data rows, or nil.
-func (g *Generation) dataGroup(partition []byte) *group {
+func (g *Memtable) dataGroup(partition []byte) *group {
 	var buffer [64]byte
 	prefix := AppendStored(buffer[:0], Data, partition, nil)
 	if g.last != nil && g.last.prefix == string(prefix) {
@@ -73,7 +73,7 @@ func (t *Table) noteName(k *Key) {
 		g.dataGroup(k.Partition).added.change(&g.leaves, ref)
 		return
 	}
-	for _, g := range t.generations {
+	for _, g := range t.memtables {
 		if group := g.dataGroup(k.Partition); group != nil && !group.added.empty() {
 			group.added.change(&g.leaves, ref|removal)
 		}
@@ -82,7 +82,7 @@ func (t *Table) noteName(k *Key) {
 
 // eachAdded visits the partition's sets, brought up to date.
 func (t *Table) eachAdded(partition []byte, visit func(*nameSet)) {
-	for _, g := range t.generations {
+	for _, g := range t.memtables {
 		if group := g.dataGroup(partition); group != nil {
 			group.added.catchUp(&g.leaves)
 			visit(&group.added.nameSet)

@@ -21,7 +21,7 @@ const (
 // nameSet is an ordered set of records' names: a sorted list of sorted leaves, none of them empty.
 type nameSet struct{ leaves [][]sortKey }
 
-// leafSpace is the memory of a generation's sets and lists. It is freed all at once.
+// leafSpace is the memory of a memtable's sets and lists. It is freed all at once.
 type leafSpace struct {
 	pool *arena.Pool
 	log  arena.Log

@@ -23,8 +23,8 @@ type record struct {
 	bodySize uint16
 	// form is the kind, or spilled, and may have the bits loaded and expires.
 	form wire.ValueKind
-	// marks is the only field that changes once the record is frozen, and only the owner reads it.
-	marks uint8
+	// flags is the only field that changes once the record is frozen, and only the owner reads it.
+	flags uint8
 }
 
 const (
@@ -37,10 +37,10 @@ const (
 	loaded  wire.ValueKind = 0x40
 	expires wire.ValueKind = 0x20
 
-	markReplaced = 1 // the index no longer points here
-	markUsed     = 2 // it was read since it was written or last spared
-	markRead     = 4 // it, or a value that it replaced, was read at some time
-	markQueued   = 8 // see deadlines
+	flagReplaced = 1 // the index no longer points here
+	flagUsed     = 2 // it was read since it was written or last spared
+	flagRead     = 4 // it, or a value that it replaced, was read at some time
+	flagQueued   = 8 // see deadlines
 )
 
 func recordAt(p *arena.Pool, r arena.Ref) *record { return (*record)(unsafe.Pointer(p.At(r))) }

@@ -1,18 +1,18 @@
 // Package rows keeps a shard's rows in memory. One hash index covers both the
 // changes that wait for a flush and the cache, so a key costs one probe.
 //
-// Changes go to the active generation, where a hot key is overwritten in place.
-// Freeze ends that generation: its rows never change again, so a flush reads
+// Changes go to the active memtable, where a hot key is overwritten in place.
+// Freeze ends that memtable: its rows never change again, so a flush reads
 // them with no lock. Once it is on disk, Release turns it into cache without
 // copying. The cache is a queue of chunks, which Evict takes from the old end.
 //
 // Invariants:
 //   - The index has at most one record for a key, and that is its newest value, unless a cut hides it.
-//   - A key changed in a generation that is not yet released is in the index.
+//   - A key changed in a memtable that is not yet released is in the index.
 //   - A cut is kept until every record that it hides has left the index.
-//   - A live data key that the released generations did not leave on the disk is among the names of Added.
+//   - A live data key that the released memtables did not leave on the disk is among the names of Added.
 //
-// A Table belongs to one goroutine. Only a frozen Generation may be read by another.
+// A Table belongs to one goroutine. Only a frozen Memtable may be read by another.
 package rows
 
 import (
@@ -31,8 +31,8 @@ type Table struct {
 	index arena.Index
 	cuts  Cuts
 
-	// generations lists those not yet released, oldest first. The last is active.
-	generations []*Generation
+	// memtables lists those not yet released, oldest first. The last is active.
+	memtables []*Memtable
 
 	// filling takes rows that were read from disk or spared by Evict.
 	filling arena.Log
@@ -44,16 +44,16 @@ type Table struct {
 	cacheSize int64
 	// deadSize is the part of cacheSize that has been replaced, or is cuts.
 	deadSize int64
-	// timersMade counts those of all generations.
+	// timersMade counts those of all memtables.
 	timersMade uint64
 }
 
 // NewTable returns an empty table for a database whose newest commit is version.
 func NewTable(p *arena.Pool, version wire.Version) *Table {
-	return &Table{pool: p, index: arena.NewIndex(p), generations: []*Generation{newGeneration(p, version)}}
+	return &Table{pool: p, index: arena.NewIndex(p), memtables: []*Memtable{newMemtable(p, version)}}
 }
 
-func (t *Table) active() *Generation { return t.generations[len(t.generations)-1] }
+func (t *Table) active() *Memtable { return t.memtables[len(t.memtables)-1] }
 
 // find leaves probe at the key's slot, if it has one.
 func (t *Table) find(k *Key, probe *arena.Probe) *record {
@@ -74,8 +74,8 @@ func (t *Table) Get(k *Key, content bool, v *wire.Value) bool {
 	if r == nil {
 		return false
 	}
-	if r.marks&markUsed == 0 {
-		r.marks |= markUsed | markRead
+	if r.flags&flagUsed == 0 {
+		r.flags |= flagUsed | flagRead
 	}
 	if r.kind() == wire.Missing || t.cuts.hide(k, r.local) {
 		*v = wire.Value{}
@@ -107,13 +107,13 @@ func (t *Table) Hides(k *Key, version wire.Version) bool {
 }
 
 // Hiding returns a prefix whose cut hides a data row from the disk. The disk must have held every released
-// generation when the row was read. Their cuts do not count, since a row under one was written or loaded after it.
+// memtable when the row was read. Their cuts do not count, since a row under one was written or loaded after it.
 // A row that was loaded after any other cut seems hidden here, but the table still has it.
 func (t *Table) Hiding(partition, name []byte, version wire.Version) (prefix []byte, hidden bool) {
 	if t.cuts.Empty() {
 		return nil, false
 	}
-	for _, g := range t.generations {
+	for _, g := range t.memtables {
 		if its, hides := g.cuts.Hiding(partition, name, version); hides && (!hidden || len(its) < len(prefix)) {
 			prefix, hidden = its, true
 		}
@@ -135,7 +135,7 @@ func (t *Table) Load(k *Key, v *wire.Value, local wire.Version) {
 	}
 	g := t.active()
 	if old != nil && old.local > g.after {
-		// No flush reads the active generation, so its old value can go at once.
+		// No flush reads the active memtable, so its old value can go at once.
 		if old.kind() == spilled {
 			g.spillSize -= old.freeSpill(t.pool)
 		}
@@ -156,8 +156,8 @@ func (t *Table) Load(k *Key, v *wire.Value, local wire.Version) {
 		t.index.Insert(k.Hash, ref)
 		return
 	}
-	r.marks |= old.marks &^ markQueued
-	old.marks |= markReplaced
+	r.flags |= old.flags &^ flagQueued
+	old.flags |= flagReplaced
 	*t.deadCount(old.local) += old.footprint()
 	probe.Replace(ref)
 }
@@ -165,8 +165,8 @@ func (t *Table) Load(k *Key, v *wire.Value, local wire.Version) {
 // deadCount returns where to count a replaced record of this version. It must
 // not reach the table's count before Evict can free it.
 func (t *Table) deadCount(version wire.Version) *int64 {
-	for i := len(t.generations) - 1; i >= 0; i-- {
-		if g := t.generations[i]; version > g.after || g.hasOldVersions {
+	for i := len(t.memtables) - 1; i >= 0; i-- {
+		if g := t.memtables[i]; version > g.after || g.hasOldVersions {
 			return &g.deadSize
 		}
 	}
@@ -181,7 +181,7 @@ func (t *Table) DeletePrefix(partition, prefix []byte, version wire.Version) {
 }
 
 // Fill caches a row from the disk, unless the table knows better. The disk must
-// have held every released generation when the row was read. If memory is short,
+// have held every released memtable when the row was read. If memory is short,
 // only a row that comes for the second time is kept.
 func (t *Table) Fill(k *Key, v *wire.Value, short bool) {
 	var probe arena.Probe
@@ -193,7 +193,7 @@ func (t *Table) Fill(k *Key, v *wire.Value, short bool) {
 		v, local = &wire.Value{}, 0
 	} else if t.cuts.hide(k, local) && v.Kind != wire.Missing {
 		// It was loaded after that cut, which is kept for the sake of older records.
-		local = t.generations[0].after
+		local = t.memtables[0].after
 	}
 	ref, r := appendRecord(t.pool, &t.filling, k, v, local)
 	t.index.Insert(k.Hash, ref)
@@ -224,16 +224,16 @@ func (t *Table) touch(hashes []uint64, changing bool) {
 	}
 }
 
-// Freeze ends the active generation, none of whose versions is above version.
-func (t *Table) Freeze(version wire.Version) *Generation {
+// Freeze ends the active memtable, none of whose versions is above version.
+func (t *Table) Freeze(version wire.Version) *Memtable {
 	g := t.active()
-	t.generations = append(t.generations, newGeneration(t.pool, version))
+	t.memtables = append(t.memtables, newMemtable(t.pool, version))
 	return g
 }
 
-// Sizes returns the bytes of the active generation, of the frozen ones, and of the cache and index.
+// Sizes returns the bytes of the active memtable, of the frozen ones, and of the cache and index.
 func (t *Table) Sizes() (active, frozen, cache int64) {
-	for _, g := range t.generations[:len(t.generations)-1] {
+	for _, g := range t.memtables[:len(t.memtables)-1] {
 		frozen += g.size()
 	}
 	return t.active().size(), frozen, t.cacheSize + t.filling.Size() + t.IndexSize()
@@ -244,13 +244,13 @@ func (t *Table) IndexSize() int64 { return t.index.Size() + int64(len(t.doorman.
 
 // Free gives back all memory. The table must not be used again.
 func (t *Table) Free() {
-	for len(t.generations) > 0 {
+	for len(t.memtables) > 0 {
 		t.enqueueOldest(false)
 	}
 	t.FreeCache()
 }
 
-// FreeCache gives back all but the generations, which a flush may be reading. Only Sizes and Free may follow.
+// FreeCache gives back all but the memtables, which a flush may be reading. Only Sizes and Free may follow.
 func (t *Table) FreeCache() {
 	t.enqueueFilled(0)
 	for t.queue.Len() > 0 {

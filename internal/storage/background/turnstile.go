@@ -8,7 +8,7 @@ import (
 )
 
 // A disk may serve its requests in order, and a round of the log makes up to three, each behind all that the disk has been given by then.
-// A rate does not bound that, so the writers that no call waits for also take turns in one lane (journal/one-lane.md).
+// A rate does not bound that, so the writers that no call waits for also take turns at one turnstile (journal/one-lane.md).
 
 // jobPatience is longer than that of saves, so jobs mostly fill the gaps between those.
 const jobPatience = 20 * time.Millisecond
@@ -16,32 +16,32 @@ const jobPatience = 20 * time.Millisecond
 // longestTurn is when a writer that hangs stops counting.
 const longestTurn = 100 * time.Millisecond
 
-// Lane has one writer at a time while that is enough. A writer that has waited for its patience joins one other, and
+// Turnstile has one writer at a time while that is enough. A writer that has waited for its patience joins one other, and
 // after twice that, four. So a disk that is slow to answer gets more at once.
-type Lane struct {
+type Turnstile struct {
 	mu     sync.Mutex
 	inside int
 	// waiting is in the order in which their patience ends.
-	waiting []*laneWaiter
+	waiting []*turnstileWaiter
 	alarm   *time.Timer
 }
 
-type laneWaiter struct {
+type turnstileWaiter struct {
 	since    time.Time
 	patience time.Duration
 	entered  chan struct{}
 }
 
 // joins returns when the waiter enters beside so many others.
-func (w *laneWaiter) joins(others int) time.Time {
+func (w *turnstileWaiter) joins(others int) time.Time {
 	return w.since.Add(time.Duration(float64(w.patience) * math.Sqrt(float64(others))))
 }
 
 // Enter waits for a turn, for bytes that have waited since then. It enters at once if it can receive from hurry.
-func (l *Lane) Enter(since time.Time, patience time.Duration, hurry <-chan struct{}) (leave func()) {
-	w := &laneWaiter{since, patience, make(chan struct{})}
+func (l *Turnstile) Enter(since time.Time, patience time.Duration, hurry <-chan struct{}) (leave func()) {
+	w := &turnstileWaiter{since, patience, make(chan struct{})}
 	l.mu.Lock()
-	i, _ := slices.BinarySearchFunc(l.waiting, w, func(a, b *laneWaiter) int { return a.joins(1).Compare(b.joins(1)) })
+	i, _ := slices.BinarySearchFunc(l.waiting, w, func(a, b *turnstileWaiter) int { return a.joins(1).Compare(b.joins(1)) })
 	l.waiting = slices.Insert(l.waiting, i, w)
 	l.admitLocked()
 	l.mu.Unlock()
@@ -60,19 +60,19 @@ func (l *Lane) Enter(since time.Time, patience time.Duration, hurry <-chan struc
 	}
 }
 
-func (l *Lane) leave() {
+func (l *Turnstile) leave() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.inside--
 	l.admitLocked()
 }
 
-func (l *Lane) admitLocked() {
+func (l *Turnstile) admitLocked() {
 	if l.inside == 0 && len(l.waiting) > 0 {
 		l.letInLocked(l.waiting[0])
 	}
 	for len(l.waiting) > 0 {
-		next := slices.MinFunc(l.waiting, func(a, b *laneWaiter) int { return a.joins(l.inside).Compare(b.joins(l.inside)) })
+		next := slices.MinFunc(l.waiting, func(a, b *turnstileWaiter) int { return a.joins(l.inside).Compare(b.joins(l.inside)) })
 		if wait := time.Until(next.joins(l.inside)); wait > 0 {
 			l.admitAfterLocked(wait)
 			return
@@ -81,7 +81,7 @@ func (l *Lane) admitLocked() {
 	}
 }
 
-func (l *Lane) admitAfterLocked(wait time.Duration) {
+func (l *Turnstile) admitAfterLocked(wait time.Duration) {
 	if l.alarm != nil {
 		l.alarm.Reset(wait)
 		return
@@ -93,7 +93,7 @@ func (l *Lane) admitAfterLocked(wait time.Duration) {
 	})
 }
 
-func (l *Lane) letInLocked(w *laneWaiter) {
+func (l *Turnstile) letInLocked(w *turnstileWaiter) {
 	if i := slices.Index(l.waiting, w); i >= 0 {
 		l.waiting = slices.Delete(l.waiting, i, i+1)
 		l.inside++
@@ -101,9 +101,9 @@ func (l *Lane) letInLocked(w *laneWaiter) {
 	}
 }
 
-// InLane runs use in the job's turn. That should give the disk about one Burst, and wait until it is done.
-func (j *Job) InLane(use func() error) error {
-	leave := j.class.scheduler.Lane.Enter(time.Now(), time.Duration(float64(jobPatience)/j.boost), j.ctx.Done())
+// InTurn runs use in the job's turn. That should give the disk about one Burst, and wait until it is done.
+func (j *Job) InTurn(use func() error) error {
+	leave := j.class.scheduler.Turnstile.Enter(time.Now(), time.Duration(float64(jobPatience)/j.boost), j.ctx.Done())
 	defer leave()
 	return use()
 }

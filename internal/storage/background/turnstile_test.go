@@ -8,14 +8,14 @@ import (
 	"time"
 )
 
-// entries returns when each writer enters a lane that another has just entered. All stay for so long.
+// entries returns when each writer enters a turnstile that another has just entered. All stay for so long.
 func entries(stay time.Duration, patiences ...time.Duration) []time.Duration {
-	var lane Lane
+	var turnstile Turnstile
 	var writers sync.WaitGroup
 	began, entered := time.Now(), make([]time.Duration, len(patiences)+1)
 	for i, patience := range append([]time.Duration{0}, patiences...) {
 		writers.Go(func() {
-			leave := lane.Enter(began, patience, nil)
+			leave := turnstile.Enter(began, patience, nil)
 			entered[i] = time.Since(began)
 			time.Sleep(stay)
 			leave()
@@ -46,12 +46,12 @@ func TestWritersPassThoseThatHang(t *testing.T) {
 
 func TestAHurriedWriterEntersAtOnceAndCounts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var lane Lane
+		var turnstile Turnstile
 		began, hurry := time.Now(), make(chan struct{})
 		close(hurry)
-		lane.Enter(began, time.Hour, hurry)
-		lane.Enter(began, time.Hour, hurry)()
-		if lane.Enter(began, time.Millisecond, nil); time.Since(began) != time.Millisecond {
+		turnstile.Enter(began, time.Hour, hurry)
+		turnstile.Enter(began, time.Hour, hurry)()
+		if turnstile.Enter(began, time.Millisecond, nil); time.Since(began) != time.Millisecond {
 			t.Errorf("the third writer entered after %v", time.Since(began))
 		}
 	})
