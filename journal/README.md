@@ -106,6 +106,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | [traces-go-home](traces-go-home.md) | After a forced recovery, a home learns what its guests applied |
 | [one-history-after-a-restart](one-history-after-a-restart.md) | What a restarted or rebuilt service waits for, and why an operator's word lapses |
 | [checked-bytes](checked-bytes.md) | Checksums on the wire and along the chain |
+| [read-errors-that-pass](read-errors-that-pass.md) | Why a failed read leaves no verdict, and how a later start takes the data up |
 | [discard](discard.md) | Erasing a kept copy safely |
 | [dark-members](dark-members.md) | Restarting the service without some members |
 | [membership-rebuild](membership-rebuild.md) | Rebuilding the service from the nodes |
