@@ -21,7 +21,6 @@ func nameFor(t *testing.T, servers []string) string {
 	port := "0"
 	var ips, addresses []string
 	var listeners []net.Listener
-	var nodes []cluster.Node
 	for i := range servers {
 		ips = append(ips, fmt.Sprint("127.0.7.", i+1))
 		listener, err := net.Listen("tcp", ips[i]+":"+port)
@@ -30,7 +29,6 @@ func nameFor(t *testing.T, servers []string) string {
 		}
 		t.Cleanup(func() { _ = listener.Close() })
 		listeners, addresses = append(listeners, listener), append(addresses, listener.Addr().String())
-		nodes = append(nodes, cluster.Node{Address: addresses[i]})
 		_, port, _ = net.SplitHostPort(addresses[i])
 	}
 	for i, kind := range servers {
@@ -42,8 +40,6 @@ func nameFor(t *testing.T, servers []string) string {
 			_ = listeners[i].Close()
 		case "ours":
 			seeds.AddressRoutes(mux, func() seeds.Servers { return seeds.Servers{Nodes: addresses} })
-		case "older":
-			mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) { transport.WriteJSON(w, map[string]any{"nodes": nodes}) })
 		}
 		go func() { _ = http.Serve(listeners[i], seeds.Guard(id, mux)) }()
 	}
@@ -61,7 +57,6 @@ func TestEveryAddressOfANameHasASay(t *testing.T) {
 		{servers: "theirs retired:old hung ours", pin: "ours", want: "ours"},
 		{servers: "hung ours", want: "ours"},
 		{servers: "dead dead ours", want: "ours"},
-		{servers: "dead dead older", want: "older"},
 	} {
 		t.Run(c.servers, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
