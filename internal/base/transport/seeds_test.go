@@ -16,7 +16,7 @@ import (
 )
 
 // nameFor returns one address for servers that are "hung", "dead", or of the cluster with that ID.
-// The clusters "ours" and "older" list all of them, the second as release 0.5.0 does.
+// The cluster "ours" lists all of them.
 func nameFor(t *testing.T, servers []string) string {
 	port := "0"
 	var ips, addresses []string

@@ -17,9 +17,13 @@ const (
 	stallRemembered = 2 * time.Second
 )
 
+// The TypeScript client sends a call again after so long a silence. A conflict or an invalid request is then unknown.
+const resentAfter = 2 * time.Second
+
 var (
 	saysStall  = regexp.MustCompile(`the shard does not answer|calls that wait for this shard`)
 	saysNoRoom = regexp.MustCompile(`no room for more gRPC and JSON calls`)
+	saysResent = regexp.MustCompile(`since an attempt may have arrived; the call ended with: (invalid|conflict)`)
 )
 
 // waits times the calls through one gateway. A paused head or a busy test machine makes them wait before any epoch has changed.
@@ -33,7 +37,7 @@ type waits struct {
 // sharedCalls is for the shared cluster.
 var sharedCalls waits
 
-// attempt makes a call. It also reports whether the gateway turned it away for a reason that the calls' times bear out.
+// attempt makes a call. It also reports whether it was turned away, or left in doubt, for a reason that the calls' times bear out.
 func (w *waits) attempt(ctx context.Context, via caller, call string, request []byte) (reply []byte, turnedAway bool, err error) {
 	w.mu.Lock()
 	began := time.Now()
@@ -50,5 +54,6 @@ func (w *waits) attempt(ctx context.Context, via caller, call string, request []
 		w.longEnded = time.Now()
 	}
 	waitedForMemory := took >= catena.DefaultTimeout && saysNoRoom.MatchString(fmt.Sprint(string(reply), err))
-	return reply, waitedForMemory || stalled && err == nil && saysStall.Match(reply), err
+	resent := took >= resentAfter && saysResent.Match(reply)
+	return reply, waitedForMemory || resent || stalled && err == nil && saysStall.Match(reply), err
 }
