@@ -95,7 +95,7 @@ func (c *halfAppliedCommand) Run(ctx context.Context, console *Console) error {
 		from := catena.FromTime(since.Add(-partsApart))
 		found, err := findUneven(ctx, client, from)
 		if errors.Is(err, catena.ErrTooOld) {
-			console.note("catena: warning: a shard has dropped parts since then, which count as lacking: %v", err)
+			console.note("catena: warning: some parts since then were dropped, lost or not imported, and count as lacking: %v", err)
 			from, tooOld = catena.FromOldest(), err
 			found, err = findUneven(ctx, client, from)
 		}

@@ -60,7 +60,7 @@ func Export(ctx context.Context, c *control.Cluster, out io.Writer, o ExportOpti
 		wanted := engine.Selection{KeysOnly: true, Partition: []byte(partition)}
 		if o.IDs {
 			wanted, lines.edge = engine.Selection{Exported: true, Of: []byte(partition)}, part.Edge
-			lines.earliest = part.Earliest
+			lines.earliest, lines.lost = part.Earliest, part.Lost
 		}
 		lines.enter([]byte(partition))
 		err := part.Scan(ctx, wanted, func(block []byte) error {
@@ -137,9 +137,9 @@ type lineWriter struct {
 	// edge is the oldest time of an expiring ID that the shard remembers, and window is for how long it does.
 	edge   ids.Millis
 	window time.Duration
-	// earliest is the shard's earliest call, and partition that of the newest line.
-	earliest  ids.Millis
-	partition []byte
+	// earliest is the shard's earliest call, lost as in record.Carried, and partition that of the newest line.
+	earliest, lost ids.Millis
+	partition      []byte
 }
 
 func (w *lineWriter) add(r *record.Row) error {
@@ -155,6 +155,9 @@ func (w *lineWriter) enter(partition []byte) {
 	}
 	if w.partition = append(w.partition[:0], partition...); w.earliest != 0 {
 		w.addLine(record.BareEarliestCallRow(partition, w.earliest))
+	}
+	if w.lost != 0 {
+		w.addLine(record.LossRow(partition, w.lost))
 	}
 	if w.edge > ids.Millis(wire.MinDeadline) {
 		w.addStandIn(partition, record.StandInBefore(partition, w.edge, w.window))

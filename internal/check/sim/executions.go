@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
@@ -74,7 +73,7 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 	if d.turnsAway(x.after, a.request, &got) {
 		return
 	}
-	if a.isOfCheck() || d.checkLoss(x, a, &got) {
+	if a.isOfCheck() || d.checkLoss(x, a, now, &got) {
 		a.executed, a.reply, a.entry = got.Status != wire.Retryable, reply, now.At
 		return
 	}
@@ -91,7 +90,7 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 		return
 	}
 	known := x.after.verdict(a.id) != nil
-	if got.Status == wire.TooOld && d.mayNotTell(a, got.Message, known, now) || len(a.request.Name) > 0 && d.checkName(x, a, now, &got, wire.BeginAt(reply) != 0) {
+	if got.Status == wire.TooOld && !known && d.mayNotTell(a, got.Message, now) || len(a.request.Name) > 0 && d.checkName(x, a, now, &got, wire.BeginAt(reply) != 0) {
 		a.executed, a.reply, a.entry = got.Status != wire.Retryable, reply, now.At
 		return
 	}
@@ -122,11 +121,7 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 }
 
 // mayNotTell reports whether an ID that the window's edge has not passed may be too old, with no record of that.
-func (d *database) mayNotTell(a *attempt, message string, known bool, now *store.Now) bool {
-	if known {
-		// By then the shard no longer knows whether a restore has undone the commit.
-		return len(a.request.Name) == 0 && a.request.Expiring.Millis() < d.latestClock()-(now.Window+time.Hour).Milliseconds()
-	}
+func (d *database) mayNotTell(a *attempt, message string, now *store.Now) bool {
 	// Only a guest says why. The home's own refusal is recorded.
 	expired := len(a.request.Name) == 0 && a.request.Expiring.Millis() < d.latestClock()-now.Window.Milliseconds()
 	return a.request.Spans && message != "" && (expired || d.wasDecided(a.request) && d.hasLostHistory())

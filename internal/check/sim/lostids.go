@@ -21,6 +21,8 @@ import (
 type lostIDs struct {
 	// mayBeUnchecked says that some head has logged a loss.
 	mayBeUnchecked bool
+	// unsureBefore is the time of the last loss whose check had a gap, or zero.
+	unsureBefore int64
 	// ends has, for the record that ends a job, the calls that the job must have learnt of.
 	ends map[record.Record][]*wire.Request
 }
@@ -31,12 +33,16 @@ func (d *database) noteLoss(lostIn cluster.Era) {
 }
 
 // checkLoss holds the answers that need a loss to their causes. It reports whether the outcome is one of them.
-func (d *database) checkLoss(x *execution, a *attempt, got *wire.Outcome) bool {
+func (d *database) checkLoss(x *execution, a *attempt, now *store.Now, got *wire.Outcome) bool {
 	r, known := a.request, x.after.verdict(a.id) != nil
 	switch got.Message {
 	case store.Unchecked:
 		if d.counts[UncheckedCalls]++; !d.mayBeUnchecked || known || r.Kind == wire.KindCommit && !r.Spans {
 			d.failf("%v holds request %d of shard %d back for a check, and no loss explains that", d.peer, a.id, d.shard.id)
+		}
+	case store.Unsure:
+		if !d.followGap(x, a, now) {
+			d.failf("%v is unsure of request %d of shard %d, and no gap in a check explains that", d.peer, a.id, d.shard.id)
 		}
 	case store.MayBeLost, store.HasStandIn:
 		// A stand-in also counts over a refusal.
@@ -47,6 +53,33 @@ func (d *database) checkLoss(x *execution, a *attempt, got *wire.Outcome) bool {
 		return false
 	}
 	return true
+}
+
+// beginningOf is zero for a call that does not tell.
+func beginningOf(r *wire.Request) int64 {
+	if len(r.Name) == 0 {
+		return r.Expiring.Millis()
+	}
+	return callerOf(r).began
+}
+
+// followGap reports whether a check's gap explains that a call may be lost, and follows the outcome that a resolve then leaves.
+func (d *database) followGap(x *execution, a *attempt, now *store.Now) bool {
+	unsure := func(r *wire.Request) bool { return beginningOf(r) < d.unsureBefore+int64(ids.MostAhead) }
+	switch r, live := a.request, x.after.verdict(a.id); {
+	case d.unsureBefore == 0:
+		return false
+	case live != nil:
+		return live.call.Kind == wire.KindResolve && (unsure(r) || unsure(live.call))
+	case r.Kind != wire.KindResolve:
+		return (r.Spans || r.Kind == wire.KindUpdate) && beginningOf(r) < d.unsureBefore
+	default:
+		left := x.after.write(a.id, r, now, freedom{})
+		if len(r.Name) == 0 {
+			x.after.verdict(a.id).outcome = wire.Outcome{Status: wire.TooOld}
+		}
+		return unsure(r) && left.Reason == wire.ReasonCancelled
+	}
 }
 
 func isSameCall(a, b *wire.Request) bool {
@@ -92,14 +125,19 @@ func (r *replica) startCheck() {
 
 func (r *replica) runCheck(check *store.Check) {
 	var applied []*wire.Request
+	gap, lostAt := false, check.Homes().Before-int64(ids.MostAhead)
 	for _, guest := range r.shards {
 		parts, whole, served := r.readParts(guest, check)
 		if !served {
 			return
 		}
-		if whole {
-			applied = append(applied, guest.appliedFor(check.Homes())...)
+		for _, call := range guest.appliedFor(check.Homes()) {
+			// Behind a gap, only its beginning can stop a call.
+			if began := beginningOf(call); whole || began != 0 && began < lostAt {
+				applied = append(applied, call)
+			}
 		}
+		gap = gap || !whole
 		if check.Refillable && len(parts) > 0 {
 			// It stays empty until something needs it.
 			if !r.faulty && !r.thaw(r.shard) {
@@ -113,7 +151,10 @@ func (r *replica) runCheck(check *store.Check) {
 			}
 		}
 	}
-	end := check.End()
+	if gap || check.IsOfLevel2() {
+		r.unsureBefore = max(r.unsureBefore, lostAt)
+	}
+	end := check.End(gap)
 	if r.ends == nil {
 		r.ends = map[record.Record][]*wire.Request{}
 	}
@@ -135,11 +176,11 @@ func (s *shard) appliedFor(homes *changes.Homes) (calls []*wire.Request) {
 	return calls
 }
 
-// readParts stands for a consumer that has caught up. whole says that the guest has dropped none.
+// readParts stands for a consumer that has caught up. whole says that the guest lacks none.
 func (w *world) readParts(guest *shard, check *store.Check) (parts []record.GuestPart, whole, served bool) {
 	if len(guest.heads) == 0 {
 		// The shard has yet to be added.
-		return nil, false, int(guest.id) >= w.cluster.Shards
+		return nil, true, int(guest.id) >= w.cluster.Shards
 	}
 	head := guest.heads[len(guest.heads)-1].latest.replica(guest.id)
 	q := changes.Question{Parts: true, Since: int64(check.Since()), Homes: check.Homes()}

@@ -36,7 +36,7 @@ type pass struct {
 	window     time.Duration
 
 	adopted atomic.Int64
-	// gap says which shard has dropped parts that the pass should have read.
+	// gap says which shard lacks parts that the pass should have read.
 	gap error
 }
 
@@ -105,7 +105,11 @@ func (p *pass) adoptAll(ctx context.Context, parts []record.GuestPart) error {
 func (p *pass) adopt(ctx context.Context, part *record.GuestPart) (err error) {
 	var answer wire.Outcome
 	if part.Named {
-		if answer, err = p.call(ctx, part.Question()); err != nil {
+		answer, err = p.call(ctx, part.Question())
+		if answer.Status == wire.Invalid && p.check.IsOfLevel2() {
+			// The guest's head runs an older program. The check is made again after the upgrade.
+			return nil
+		} else if err != nil {
 			return err
 		}
 	}
@@ -119,9 +123,7 @@ func (p *pass) adopt(ctx context.Context, part *record.GuestPart) (err error) {
 // call returns an error unless the request is applied.
 func (p *pass) call(ctx context.Context, r *wire.Request) (wire.Outcome, error) {
 	outcome, err := p.dispatcher.Do(ctx, r)
-	if err == nil && outcome.Status == wire.Invalid && r.Kind == wire.KindReadTrace {
-		err = errors.New("its head runs an older program")
-	} else if err == nil && outcome.Status != wire.Applied {
+	if err == nil && outcome.Status != wire.Applied {
 		err = errors.New(outcome.Message)
 	}
 	if err != nil {

@@ -101,12 +101,12 @@ func (c *Checker) check(ctx context.Context, shard cluster.ShardID, check *store
 	if err := p.run(ctx); err != nil {
 		return err
 	}
-	if _, err := c.Replicas.Commit(ctx, shard, check.End()); err != nil {
+	if _, err := c.Replicas.Commit(ctx, shard, check.End(p.gap != nil)); err != nil {
 		return fmt.Errorf("its end was not logged: %w", err)
 	}
 	c.Logger.Info("the shard has learnt what its guests have applied", "shard", shard, "traces", p.adopted.Load(), "took", time.Since(began).Round(time.Millisecond))
 	if p.gap != nil {
-		c.Logger.Warn("the check after a forced recovery has a gap: an update that was lost with the shard can run again with other partitions, if it is from before that time",
+		c.Logger.Warn("the check after a forced recovery has a gap: an update, a resolve or a commit over several partitions that began before the recovery is too old to tell",
 			"shard", shard, "gap", p.gap)
 	}
 	return nil

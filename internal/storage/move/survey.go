@@ -125,6 +125,23 @@ func (s *Survey) End(head cluster.Issuer, version, base wire.Version, random uin
 	return Message{Verb: Surveyed, Version: max(wire.Version(above), latest), Base: wire.Version(newBase)}
 }
 
+// MayHaveLeft reports whether another shard has a range by a later word than the shard's own. That may have left it in a lost history.
+func (s *Survey) MayHaveLeft(own cluster.Owners) bool {
+	for id := range s.answers {
+		for _, word := range s.answers[id].Words {
+			for h := word.First; word.Shard != s.self; h++ {
+				ours := own.At(h)
+				if word.Since > ours.Since {
+					return true
+				} else if h = ours.Last; h >= word.Last {
+					break
+				}
+			}
+		}
+	}
+	return false
+}
+
 // Conclude returns the Claims and Yields that bring a shard's table in line with the others'. If adopt is set, it also claims,
 // empty, the ranges that were last given to it and that no shard has any more.
 func (s *Survey) Conclude(own cluster.Owners, state *State, adopt bool) (steps []Message) {

@@ -69,3 +69,11 @@ func TestAnExportHasTheTraceOfAPartThatItSettles(t *testing.T) {
 	b.loseHome(t)
 	b.pays(wire.TooOld, "its second delivery", 0)
 }
+
+func TestAGuestThatIsImportedWithoutItsHomeTakesNoCommitTwice(t *testing.T) {
+	source := newBranches(t)
+	imported := func() *branches { return &branches{home: newOffice(t), guest: source.guest.exported(t)} }
+	imported().pays(wire.Applied, "a call that the source has not had", 0)
+	source.pays(wire.Applied, "the source's call", 0)
+	imported().pays(wire.TooOld, "the call whose part the guest has", 0)
+}

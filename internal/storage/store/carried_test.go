@@ -39,13 +39,14 @@ var fates = map[string]fate{
 	"Earliest":  {inCarried, inCarried, "as its backup, and with each mark", "as BareEarliestCallRow"},
 	"Inherited": {inCarried, inCarried, "as its backup", "it has no holds"},
 	"Copied":    {inCarried, "with each stand-in", "with each stand-in", "with each stand-in"},
-	"Lost":      {inCarried, inCarried, "as its backup, and with each trace", "it has only checked shards, with their traces"},
+	"Lost":      {"only a checked shard gives one", "it has only checked shards", "with each trace", "it has only checked shards, with their traces"},
+	"Gaps":      {inCarried, inCarried, "as its backup", "as LossRow"},
 	"Resumed":   {inCarried, "the restore sets it", "the restore sets it", "deadlines are absolute"},
 }
 
 func TestEachPathKeepsWhatItIsSaidTo(t *testing.T) {
 	later := record.ClockAt(startClock.Wall) + ids.MarkLife
-	source := record.Meta{Level: release.Highest, Version: 900, Time: later, Horizon: ids.Horizon{Edge: 800}, Earliest: later - 1, Inherited: 700, Resumed: 500, Copied: 400, Lost: record.Loss{Before: 300}}
+	source := record.Meta{Level: release.Highest, Version: 900, Time: later, Horizon: ids.Horizon{Edge: 800}, Earliest: later - 1, Inherited: 700, Resumed: 500, Copied: 400, Gaps: record.Gaps{Unsure: 300}}
 
 	acquire, moved := record.Move{Message: move.Message{Verb: move.Acquire, From: 1}}, record.Meta{Level: release.Highest}
 	source.Carried().PutIn(&acquire.Message)

@@ -21,6 +21,12 @@ func (x *callExecution) adoptFence(r *request, row *wire.Value) error {
 		return err
 	}
 	x.leaveBehind(lost)
+	x.inheritLoss(lost)
+	if now := x.shardTime() + 1; r.Began == 0 && traced != 0 {
+		x.raiseGaps(record.Gaps{Came: now, Lacks: now})
+	} else if r.Began == 0 && copied != 0 {
+		x.raiseGaps(record.Gaps{Came: now})
+	}
 	if present := cmp.Or(record.TimesOfFence(row)); (row.Bytes == nil || present != 0) && (present < traced || record.BarsMore(r.Verdict, row)) {
 		x.log(&record.NamedID{Partition: r.Partition, Name: r.Name, Verdict: record.ForWindow(*r.Verdict, x.now.Window)})
 	}

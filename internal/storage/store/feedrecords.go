@@ -65,10 +65,11 @@ func (x *callExecution) logTime() {
 
 // publishFeed shows readers the applied state.
 func (s *Shard) publishFeed() {
-	if m := &s.applied; m.Feed.Used() {
+	if m := &s.applied; m.Feed.Used() || m.RowsCame() != 0 || m.Gaps.Lacks != 0 {
 		s.Database().Tail.Publish(&feed.View{
 			State: m.Feed, Version: m.FeedEnd(), Time: int64(m.Time), Ranges: m.Ranges, Incoming: m.Moves.In,
 			Empty: m.Origin.Stage == record.Empty, Restoring: m.Origin.Stage == record.Restoring,
+			Came: int64(m.RowsCame()), Lacks: int64(m.Gaps.Lacks),
 		})
 	}
 }

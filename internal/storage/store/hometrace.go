@@ -16,7 +16,10 @@ import (
 // MayBeLost is the message for a call whose outcome went in a forced recovery.
 const MayBeLost = "a forced recovery may have lost this ID's outcome, and this call will not run; `catena half-applied` names the parts that were kept"
 
-// HasStandIn is that for an expiring ID.
+// Unsure is that for a call which may be from before a loss whose check had a gap.
+const Unsure = "a forced recovery may have lost this ID's outcome, and too few parts were kept to tell; this call will not run from now on"
+
+// HasStandIn is MayBeLost for an expiring ID.
 const HasStandIn = "this ID had an outcome, or had expired, before its partition was recovered, copied or imported, and never runs again"
 
 func (x *callExecution) traceAt(name []byte) (ids.Trace, error) {

@@ -16,6 +16,7 @@ var (
 	errIDReused   = errors.New("the request ID was used for a different request")
 	errOutOfSight = errors.New("the outcome of this ID needs a certificate that may read every partition of its commit")
 	errClockAhead = errors.New("the time in the request ID is more than a minute ahead of the server's clock")
+	errUnsure     = tooOld(Unsure)
 	errCopied     = tooOld(HasStandIn)
 )
 
@@ -29,6 +30,7 @@ var refusals = [...]error{
 	ids.Undone:         tooOld("a restore of the partition has undone this ID's commit, and the ID never runs again"),
 	ids.Copied:         errCopied,
 	ids.MayBeLost:      tooOld(MayBeLost),
+	ids.Unsure:         errUnsure,
 	ids.Wait:           errCallUnchecked,
 }
 
@@ -61,7 +63,7 @@ func (x *callExecution) shardState() ids.State {
 	m := &x.overlay.Meta
 	return ids.State{
 		Time: x.shardTime(), Clock: x.clock, Edge: m.Horizon.Edge, Window: ids.Millis(x.now.Window.Milliseconds()),
-		Earliest: m.EarliestAt(x.header.Level), Frozen: m.Origin.Frozen, Unchecked: x.uncheckedBefore(m),
+		Earliest: m.EarliestAt(x.header.Level), Frozen: m.Origin.Frozen, Unchecked: x.uncheckedBefore(m), Unsure: m.Unsure(),
 	}
 }
 

@@ -35,6 +35,24 @@ func (x *execution) noteLoss() bool {
 func (x *execution) uncheck() {
 	x.noteLoss()
 	x.logAs(x.lossSince(record.WholeHistory, x.overlay.Meta.Lost.Era), 0)
+	// The shard's other rows may be their guests, so the parts that it has dropped itself count too.
+	x.raiseGaps(record.Gaps{Came: ids.Millis(x.overlay.Meta.Feed.Floors.Time)})
+}
+
+// raiseGaps logs nothing below level 3.
+func (x *execution) raiseGaps(to record.Gaps) {
+	if present := x.overlay.Meta.Gaps; x.header.Level >= release.Level3 && present.Join(to) != present {
+		x.logAs(&to, 0)
+	}
+}
+
+// inheritLoss goes with rows that may lack the traces of a loss at that time, which is zero for none.
+func (x *execution) inheritLoss(before ids.Millis) {
+	if x.header.Level >= release.Level3 {
+		x.raiseGaps(record.Gaps{Unsure: before})
+	} else if before > x.overlay.Meta.Lost.Before {
+		x.logAs(&record.Level2Loss{Loss: record.Loss{Before: before}}, 0)
+	}
 }
 
 func (x *execution) lossSince(since ids.Millis, era cluster.Era) record.Record {
@@ -126,12 +144,19 @@ func (c *Check) Homes() *changes.Homes {
 func (c *Check) IsOfSameLoss(other *Check) bool { return c.lost == other.lost }
 
 // End returns the record for a job that has adopted all the traces. A head refuses it if the shard has had another loss meanwhile.
-func (c *Check) End() record.Record { return &endOfCheck{lost: c.lost} }
+// gap says that some shard has lacked parts.
+func (c *Check) End(gap bool) record.Record {
+	return &endOfCheck{lost: c.lost, gap: gap || c.IsOfLevel2()}
+}
+
+// IsOfLevel2 reports whether that level has noted the loss. The shard then stays unsure, whatever the job finds.
+func (c *Check) IsOfLevel2() bool { return c.lost.Since == 0 }
 
 // endOfCheck is never logged itself.
 type endOfCheck struct {
 	record.RaiseEarliest
 	lost record.Loss
+	gap  bool
 }
 
 func (x *recordExecution) admitEndOfCheck(e *endOfCheck) (done bool, _ error) {
@@ -141,7 +166,9 @@ func (x *recordExecution) admitEndOfCheck(e *endOfCheck) (done bool, _ error) {
 	}
 	// The marks that were lost would have raised it as they ended.
 	if x.leaveBehind(x.shardTime() + ids.MostAhead); x.header.Level >= release.Level3 {
-		x.logAs(&record.Loss{Era: e.lost.Era}, 0)
+		if x.logAs(&record.Loss{Era: e.lost.Era}, 0); e.gap {
+			x.inheritLoss(e.lost.Before)
+		}
 	} else {
 		x.overlay.checked = e.lost
 	}

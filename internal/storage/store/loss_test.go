@@ -31,8 +31,13 @@ func (b *branches) check() (adopted int) {
 	t, job := b.home.t, b.home.Check()
 	t.Helper()
 	q := changes.Question{Parts: true, Since: int64(job.Since()), Homes: job.Homes()}
+	gap := false
 	for place, more := (changes.Place{HashRange: cluster.AllHashes, Stage: changes.Starting}), true; more; {
 		page := must(b.guest.ReadFeed(new(feed.Reader), &q, place, feed.Budget{Bytes: 1 << 20}))
+		if page.Status == changes.TooOld {
+			gap, q.Since = true, changes.Oldest
+			continue
+		}
 		check(t, changes.Each(page.Records, func(r *changes.Record) {
 			part, is := job.PartIn(r)
 			if !is {
@@ -49,7 +54,7 @@ func (b *branches) check() (adopted int) {
 		}))
 		place, more = page.Next[0], page.Behind
 	}
-	b.home.commitRecords(job.End())
+	b.home.commitRecords(job.End(gap))
 	return adopted
 }
 
@@ -143,11 +148,11 @@ func TestARefillAfterTheCheckNeedsAnother(t *testing.T) {
 	b.wait(time.Second)
 	o.commitRecords(&record.BeginRestore{Backup: "b", Version: 1 << 50})
 	during := o.Check()
-	if _, err := o.ExecuteRecord(during.End(), o.now()); err == nil || during.Open {
+	if _, err := o.ExecuteRecord(during.End(false), o.now()); err == nil || during.Open {
 		t.Error("a check runs amid the refill")
 	}
 	o.commitRecords(&record.FinishRestore{Backup: "b"})
-	if _, err := o.ExecuteRecord(early.End(), o.now()); err == nil || !o.Check().Due || o.Origin().Stage != record.Restored {
+	if _, err := o.ExecuteRecord(early.End(false), o.now()); err == nil || !o.Check().Due || o.Origin().Stage != record.Restored {
 		t.Errorf("the refilled shard has the check %+v, and an earlier one ends with %v", o.Check(), err)
 	}
 }
@@ -167,7 +172,9 @@ func TestAtLevel2EachHeadChecksUntilLevel3RecordsIt(t *testing.T) {
 		b.check()
 	}
 	b.home.DropUncommitted()
-	b.resolves(wire.Refused, 0, 0)
+	b.resolves(wire.TooOld, 0, 0)
+	b.wait(2 * time.Minute)
+	b.resolvesAs("another", wire.Refused)
 }
 
 func TestAReplayTakesTheTracesOfACheck(t *testing.T) {

@@ -77,6 +77,9 @@ func (x *moveExecution) conclude(end move.Message, doubted bool) {
 	steps := v.survey.Conclude(owners, &state.Moves, v.adopt)
 	end.Doubt = x.doubt
 	x.logMove(end)
+	if doubted && state.Lost.Before != 0 && v.survey.MayHaveLeft(owners) {
+		x.raiseGaps(record.Gaps{Lacks: x.shardTime() + 1})
+	}
 	for _, step := range steps {
 		owned := owners.Locate(step.First) == x.ID
 		if owned {

@@ -18,9 +18,10 @@ func (s *Shard) Origin() record.Origin { return s.applied.Origin }
 func (x *recordExecution) logEarliest(b record.BeginRestore) record.Record {
 	if x.overlay.Meta.Origin.Stage == record.Empty || x.overlay.Meta.Origin.Restores(b.Backup) {
 		x.leaveBehind(b.Earliest)
-		if x.noteLoss(); x.overlay.Meta.Origin.Stage == record.Empty && (b.Lost != 0 || x.overlay.Meta.Lost != record.Loss{}) {
+		if x.noteLoss(); x.overlay.Meta.Origin.Stage == record.Empty && x.overlay.Meta.Lost != (record.Loss{}) {
 			x.uncheck()
 		}
+		x.inheritLoss(b.Lost)
 	}
 	b.Earliest, b.Lost = 0, 0
 	return &b

@@ -69,8 +69,15 @@ func (x *callExecution) runFirst(r *request, answer ids.Answer) error {
 		r.Kind = wire.KindResolve
 		x.record(r, &txn.Result{Outcome: wire.Outcome{Status: wire.TooOld}})
 		return nil
-	case answer == ids.Cancel:
-		x.record(r, &txn.Result{Outcome: wire.Outcome{Status: wire.Refused, Reason: wire.ReasonCancelled}})
+	case answer == ids.Cancel, answer == ids.Stop:
+		outcome := wire.Outcome{Status: wire.Refused, Reason: wire.ReasonCancelled}
+		if answer == ids.Stop && len(r.Name) == 0 {
+			// A named ID has this in its stamp.
+			outcome = wire.Outcome{Status: wire.TooOld}
+		}
+		if x.record(r, &txn.Result{Outcome: outcome}); answer == ids.Stop {
+			x.reply = append(x.reply[:0], errUnsure...)
+		}
 		return nil
 	}
 	result, moved, err := x.commit(r)

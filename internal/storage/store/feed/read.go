@@ -91,7 +91,7 @@ func (r *Reader) Read(from Source, q *changes.Question, p changes.Place, budget 
 	case changes.Served:
 		r.page.Records = r.out
 	case changes.TooOld:
-		r.page.Time, r.count = max(r.view.Floors.Time, r.Tail.View().Floors.Time), 0
+		r.page.Time, r.count = max(r.reach(), r.Tail.View().Floors.Time), 0
 	default:
 		r.count = 0
 	}
@@ -144,7 +144,7 @@ func (r *Reader) begin() (changes.Status, error) {
 		version = v.Floors.Records
 	case since == changes.Oldest:
 		version = min(v.Oldest(r.Tail.Milestones(), v.Time).Records, v.Version)
-	case since < v.Floors.Time:
+	case since < r.reach():
 		return changes.TooOld, nil
 	default:
 		var err error
@@ -161,6 +161,21 @@ func (r *Reader) begin() (changes.Status, error) {
 	next, status := r.start(r.place, version)
 	r.page.Next, r.page.Behind = next, status == changes.Served && version < v.Version
 	return status, nil
+}
+
+// reach returns the first time from which the shard has all that the question asks for.
+func (r *Reader) reach() int64 {
+	switch v, homes := &r.view, r.question.Homes; {
+	case !r.question.Parts:
+		return v.Floors.Time
+	case homes == nil:
+		return max(v.Floors.Time, v.Lacks)
+	case len(homes.Ranges) > 0 && r.owners.Locate(homes.Ranges[0].First) == r.Shard:
+		// A guest that has always shared its home's shard is lost or kept with it.
+		return v.Came
+	default:
+		return max(v.Floors.Time, v.Came)
+	}
 }
 
 // lastBefore returns the last version whose time is before since. Times never fall, so it halves the versions between two records.

@@ -25,6 +25,8 @@ type View struct {
 	Incoming *move.Message
 	// Empty says that the shard could still take a restore, and Restoring that it does.
 	Empty, Restoring bool
+	// Came and Lacks are as in record.Gaps.
+	Came, Lacks int64
 }
 
 // Tail has a database's records that are not on disk yet. The methods that add belong to the shard's owner.

@@ -44,7 +44,7 @@ type Stamp struct {
 	Keep  Millis
 	// Dated says that the call told when it began, and AfterUndated that an earlier one with the name may not have.
 	Dated, AfterUndated bool
-	// SureFrom is for a cancellation that release 0.7.0 has recorded after a loss. It is true only of the calls that began from then on, and so for Never of none.
+	// SureFrom is for a cancellation in a shard that is unsure after a loss. It is true only of the calls that began from then on, and so for Never of none.
 	SureFrom Millis
 }
 

@@ -28,6 +28,8 @@ type State struct {
 	Frozen   bool
 	// Unchecked is the time of a forced recovery after which the shard has yet to learn what its guests have applied, or zero.
 	Unchecked Millis
+	// Unsure is the time of one after which it could not learn all of that, or zero.
+	Unsure Millis
 
 	// Recorded says that the ID has an Outcome.
 	Recorded bool
@@ -68,12 +70,14 @@ type Outcome struct {
 // Answer is what a shard does with a call.
 type Answer byte
 
-// The first three record an outcome. From Expired on, the call is refused.
+// The first four record an outcome. From Expired on, the call is refused.
 const (
 	// Run evaluates the call.
 	Run Answer = iota
 	// Cancel records that no call with the ID runs.
 	Cancel
+	// Stop does too, for a call that may have run before a loss. The answer is that of Unsure.
+	Stop
 	// Expire records that the ID is too old. Only this head's clock says so, and a head whose clock differs would run it.
 	Expire
 	// Replay gives the outcome that the ID has.
@@ -94,8 +98,9 @@ const (
 	Hidden
 	Undone
 	Copied
-	// MayBeLost is for a call whose outcome a forced recovery may have lost.
+	// MayBeLost is for a call whose outcome a forced recovery may have lost, as a trace shows. With Unsure only its beginning does.
 	MayBeLost
+	Unsure
 	// Wait is for a call that may be repeated, and is judged once the shard is checked.
 	Wait
 )
@@ -126,12 +131,19 @@ func Judge(c *Call, s *State) Ruling {
 	case s.Trace.Bars(c, s.Mark.From):
 		// This comes before the mark, since a resolve would raise that past the trace.
 		return Ruling{Answer: MayBeLost}
+	case c.Kind != wire.KindResolve && c.Began != 0 && c.Began < s.Unsure:
+		return Ruling{Answer: Unsure}
 	}
 	switch ruling := judgeBeginning(c, s); {
+	case ruling.Mark != Mark{} && s.Mark.From < s.CancelsFrom():
+		// The mark would tell the guests that the home knows of every earlier use.
+		return Ruling{Answer: Stop}
 	case ruling.Answer != Run:
 		return ruling
 	case !c.Named && c.Began < s.Clock-s.Window:
 		return Ruling{Answer: Expire}
+	case c.Kind == wire.KindResolve && c.MayPrecede(s.CancelsFrom()):
+		return Ruling{Answer: Stop}
 	case c.Kind == wire.KindResolve:
 		return Ruling{Answer: Cancel}
 	}
@@ -162,7 +174,7 @@ func judgeRepeat(c *Call, s *State) (ruling Ruling) {
 	o := &s.Outcome
 	switch {
 	case c.MayPrecede(o.Stamp.SureFrom):
-		ruling.Answer = MayBeLost
+		ruling.Answer = Unsure
 	case o.TooOld:
 		ruling.Answer = Expired
 	case !c.Named || c.Kind == wire.KindPeek:
@@ -205,6 +217,15 @@ func (f Fence) judge(c *Call, at, now Millis) Ruling {
 // Fence returns that of a name without an outcome. No mark goes within MarkLife of its fence, so Earliest counts only up to then.
 func (s *State) Fence() Fence {
 	return Fence{s.Mark.Gone, max(s.Mark.From, min(s.Earliest, s.Time-MarkLife))}
+}
+
+// CancelsFrom returns when a call must have begun, by any clock that a shard accepts, to be told that it never ran. Runs are
+// barred for a minute less, since that minute would stop every trade. The guests' traces stop a fast clock's repeat with the same guests.
+func (s *State) CancelsFrom() Millis {
+	if s.Unsure == 0 {
+		return 0
+	}
+	return s.Unsure + MostAhead
 }
 
 // markOfAllBegun turns away every call that has begun, dated or not. One may have taken the present offer, and gets no other.

@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
@@ -10,8 +11,14 @@ import (
 
 // An import brings the effects of calls, so it also brings all that keeps those calls from running again.
 
-// LossVerdict is one that no call leaves. In an export of release 0.7.0 it is followed by the time of a loss. No shard stores it.
+// LossVerdict is one that no call leaves. In a LossRow it is followed by a time.
 var LossVerdict = AppendVerdict(nil, &wire.Request{Kind: wire.KindResolve}, &wire.Outcome{Status: wire.TooOld, Reason: wire.ReasonNoOutcome})
+
+// LossRow returns a row that takes Carried.Lost to whichever shard adopts it. No shard stores it.
+func LossRow(partition []byte, before ids.Millis) *Row {
+	verdict := appendUvarints(bytes.Clone(LossVerdict), uint64(before))
+	return &Row{NamedIDRow, partition, new(sha256.Sum256([]byte("a loss")))[:], wire.Value{Kind: wire.Bytes, Bytes: verdict}}
+}
 
 // timeAfter returns the first of exactly so many times behind a verdict, or zero for any other value.
 func timeAfter(verdict []byte, count int, v *wire.Value) ids.Millis {

@@ -23,7 +23,7 @@ type Carried struct {
 	Resumed ids.Millis `json:"-"`
 	// Copied is past every stand-in's time. A backup needs none, since its restore finds it in the rows.
 	Copied ids.Millis `json:"-"`
-	// Lost is the time of a loss that the receiver must check. It is zero from level 3 on, where only a checked shard gives rows.
+	// Lost is the time of a loss of which the rows may lack traces: see Gaps.Unsure.
 	Lost ids.Millis `json:"lost_before_ms,omitzero"`
 }
 
@@ -37,7 +37,7 @@ func (c Carried) Join(o Carried) Carried {
 
 // Carried returns what must go wherever the shard's rows go.
 func (m *Meta) Carried() Carried {
-	return Carried{m.Version, m.Horizon.Edge, m.Time, m.Earliest, m.Inherited, m.Resumed, m.Copied, m.Lost.Before}
+	return Carried{m.Version, m.Horizon.Edge, m.Time, m.Earliest, m.Inherited, m.Resumed, m.Copied, max(m.Lost.Before, m.Gaps.Unsure)}
 }
 
 func (m *Meta) carry(c Carried) {

@@ -138,7 +138,9 @@ func (r *Reader) Open(payload []byte, m *Meta) error {
 		r.Time = decodeMillis(d)
 		r.Clock, r.Base = r.Time+ids.Millis(d.Varint()), wire.Version(d.Uvarint())
 		m.Earliest = m.EarliestAt(r.Level)
+		came := m.RowsCame()
 		m.Level, m.Time = max(m.Level, r.Level), max(m.Time, r.Time)
+		m.raiseGaps(Gaps{Came: came})
 	default:
 		return fmt.Errorf("its format is %d, and this version knows only formats %d and %d", format, UntaggedFormat, TaggedFormat)
 	}

@@ -37,9 +37,10 @@ func (p *GuestPart) Question() *wire.Request {
 }
 
 // Adoption returns the call that tells the home of the part, or nil if its ID has ended. answer is that to the Question, for a named ID.
+// It has a beginning, which tells it from an import's.
 func (p *GuestPart) Adoption(answer *wire.Outcome, now ids.Millis, window time.Duration) *wire.Request {
 	adopt := func(name []byte, row wire.Value) *wire.Request {
-		return &wire.Request{Kind: wire.KindAdoptID, Partition: p.Home, Name: name, Verdict: &row}
+		return &wire.Request{Kind: wire.KindAdoptID, Partition: p.Home, Name: name, Verdict: &row, Began: int64(now)}
 	}
 	if !p.Named {
 		if row := standInAt(ids.TimeOf(p.ID), window, MayHaveApplied, p.ID); ids.Millis(row.Deadline) > now {

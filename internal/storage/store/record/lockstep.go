@@ -127,6 +127,7 @@ func (s *LockStep) apply(r *Reader) {
 	for _, id := range s.IDs {
 		(&NamedID{s.Partition, id.Key, id.Value}).apply(r)
 		r.meta.Copied = max(r.meta.Copied, CopiedIn(&id.Value))
+		r.meta.raiseGaps(Gaps{Came: r.meta.Time + 1})
 	}
 }
 

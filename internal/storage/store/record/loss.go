@@ -1,7 +1,10 @@
 package record
 
 import (
+	"cmp"
+
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/ids"
 )
@@ -45,14 +48,13 @@ type Level2Loss struct{ Loss }
 func (*Level2Loss) kind() recordKind { return kindLevel2Loss }
 
 func (l *Level2Loss) apply(r *Reader) {
-	if r.meta.inheritLoss(l.Before); l.Era != 0 {
-		r.meta.Lost.Era = l.Era
-	}
+	lost := &r.meta.Lost
+	*lost = Loss{Before: max(lost.Before, l.Before), Era: cmp.Or(l.Era, lost.Era)}
 }
 
-// inheritLoss also goes with a range from a shard of level 2, whose state does not tell whether it has been checked.
+// inheritLoss goes with a range. Level 2 has no other state for that than to be unchecked.
 func (m *Meta) inheritLoss(before ids.Millis) {
-	if before != 0 {
+	if m.raiseGaps(Gaps{Unsure: before}); before != 0 && m.Level < release.Level3 {
 		m.Lost.Before, m.Lost.Since = max(m.Lost.Before, before), 0
 	}
 }

@@ -44,6 +44,7 @@ type Meta struct {
 	Copied ids.Millis
 	// Lost is zero until a forced recovery at level 2.
 	Lost Loss
+	Gaps Gaps
 }
 
 // taggedMeta begins a meta from level 1 on. An untagged one begins with a uvarint, which these bytes are not.
@@ -127,6 +128,7 @@ var metaFields = [...]struct {
 		func(m *Meta, d *wire.Decoder) { m.Copied = decodeMillis(d) },
 	},
 	20: {(*Meta).appendLost, func(m *Meta, d *wire.Decoder) { m.Lost.decode(d) }},
+	21: {(*Meta).appendGaps, func(m *Meta, d *wire.Decoder) { m.Gaps.decode(d) }},
 }
 
 // Append adds the stored form, which the meta's level chooses.

@@ -85,6 +85,7 @@ func (p *Move) apply(r *Reader) {
 	case move.Acquire:
 		state.In = nil
 		m.carry(carriedIn(&p.Message))
+		m.raiseGaps(Gaps{Came: m.Time + 1})
 		m.assign(p.HashRange, m.Shard, p.From, p.Version)
 	case move.Acquired:
 		state.Out = nil

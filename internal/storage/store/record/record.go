@@ -53,6 +53,7 @@ const (
 	kindLevel2Loss
 	kindSlot
 	kindLoss
+	kindGaps
 )
 
 // hasNotes is a bit of a stored kind. The record is then followed by a string of txn.Result.Notes.
@@ -106,6 +107,7 @@ var Kinds = map[recordKind]Traits{
 	kindLevel2Loss:    {Name: "a loss", blank: blank[Level2Loss], Level: release.Level2},
 	kindSlot:          {Name: "an archive's slot", blank: blank[SetSlot], Level: release.Level3, step: true},
 	kindLoss:          {Name: "a loss or its check", blank: blank[Loss], Level: release.Level3},
+	kindGaps:          {Name: "gaps", blank: blank[Gaps], Level: release.Level3},
 }
 
 func blank[T any, P interface {

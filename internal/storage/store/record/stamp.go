@@ -9,10 +9,10 @@ import (
 func AppendStamp(b []byte, s *ids.Stamp) []byte {
 	b = appendUvarints(b, uint64(s.Made), uint64(s.Fence.Gone), uint64(s.Keep))
 	if b = wire.AppendBool(wire.AppendBool(b, s.Dated), s.AfterUndated); s.Fence.From <= s.Fence.Gone {
-		return b
+		return appendUnlessZero(b, uint64(s.SureFrom))
 	}
-	// Only release 0.7.0 writes a SureFrom, and it ignores what follows.
-	return appendUvarints(b, 0, uint64(s.Fence.From))
+	// Release 0.7.0 ignores what follows the SureFrom.
+	return appendUvarints(b, uint64(s.SureFrom), uint64(s.Fence.From))
 }
 
 // StampIn returns the zero value for a verdict that has none.

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/storage/store/feed"
+	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
+)
+
+// resolvesAs asks about a call that begins now.
+func (b *branches) resolvesAs(name string, want wire.Status) {
+	b.home.t.Helper()
+	r := commitAt(b.home.clock.Wall, 1)
+	r.Kind, r.Ops, r.Name, r.Began = wire.KindResolve, nil, []byte(name), b.home.clock.Wall.UnixMilli()
+	b.home.answersWith(want, "a resolve of "+name, r)
+}
+
+func TestACheckThatLacksPartsStopsEveryCallFromBeforeTheLoss(t *testing.T) {
+	b := newBranches(t)
+	if status := b.update("winner"); status != wire.Applied {
+		t.Fatalf("the first run got the status %d", status)
+	}
+	b.guest = b.guest.exported(t)
+	b.recoverHome(t)
+	b.home.flush()
+	b.home.reopen()
+	if status := b.update("runner-up"); status != wire.TooOld {
+		t.Errorf("the same call with another guest got the status %d", status)
+	}
+	b.resolves(wire.TooOld, unnamed, 0)
+	b.home.answersWith(wire.TooOld, "the call that the resolve has stopped", commitAt(startClock.Wall, 1, add("gold", 1)))
+	b.home.answersWith(wire.Applied, "an older call without guests", commitAt(startClock.Wall, 3, add("gold", 1)))
+	b.pays(wire.Applied, "a new call", 0)
+	b.resolvesAs("prize", wire.TooOld)
+	b.wait(2 * time.Minute)
+	b.resolvesAs("prize", wire.TooOld)
+	b.resolvesAs("another", wire.Refused)
+}
+
+func TestRowsThatCameBeforeTheLastSurvivingWriteLeaveNoGap(t *testing.T) {
+	b := newBranches(t)
+	b.update("winner")
+	b.guest = b.guest.exported(t)
+	b.wait(time.Second)
+	b.home.write(add("other", 1))
+	b.wait(time.Second)
+	b.tellOfLoss()
+	b.check()
+	b.resolves(wire.Refused, 0, 0)
+}
+
+func TestAShardSaysThatItLacksThePartsOfAnImportedGuest(t *testing.T) {
+	b := newBranches(t)
+	b.update("winner")
+	q, start := changes.Question{Parts: true, Since: startClock.Wall.UnixMilli()}, changes.Place{HashRange: cluster.AllHashes, Stage: changes.Starting}
+	for guest, want := range map[*office]changes.Status{b.guest: changes.Served, b.guest.exported(t): changes.TooOld} {
+		if page := must(guest.ReadFeed(new(feed.Reader), &q, start, feed.Budget{Bytes: 1 << 20})); page.Status != want {
+			t.Errorf("the page has the status %d, want %d", page.Status, want)
+		}
+	}
+}
+
+func TestAnImportedLossStopsTheCallsOfItsLastHour(t *testing.T) {
+	b := newBranches(t)
+	b.wait(time.Second)
+	b.home.adopts(record.LossRow([]byte("p"), ids.Millis(b.home.clock.Wall.UnixMilli())))
+	if status := b.update("runner-up"); status != wire.TooOld {
+		t.Errorf("a call from before the loss got the status %d", status)
+	}
+}
