@@ -128,6 +128,10 @@ func (r *replica) runCheck(check *store.Check) {
 	gap, lostAt := false, check.Homes().Before-int64(ids.MostAhead)
 	for _, guest := range r.shards {
 		parts, whole, served := r.readParts(guest, check)
+		// The consumer waits for a shard, and keeps what it has read of the others.
+		for end := r.now + 4*tick + 20*(r.hop+r.sync); !served && r.now < end; parts, whole, served = r.readParts(guest, check) {
+			r.sleep(context.Background(), r.hop+r.sync)
+		}
 		if !served {
 			return
 		}

@@ -100,7 +100,7 @@ func TestJudge(t *testing.T) {
 		{"one from after its end", dated(wire.KindUpdate, noon, 0), State{Trace: Trace{noon - hour, noon}}, Ruling{Answer: Run}},
 		{"one whose mark covers the trace", dated(wire.KindUpdate, fence.From, 0), State{Mark: marked.Mark, Trace: Trace{Began: fence.From - 1}}, Ruling{Answer: Run}},
 		{"a resolve, which must not lift a later trace", undated(resolve), State{Mark: marked.Mark, Trace: Trace{Began: fence.From}}, Ruling{Answer: MayBeLost}},
-		{"a cancellation that is not sure of it", undated(resolve), recorded(Outcome{Stamp: Stamp{SureFrom: noon}}), Ruling{Answer: MayBeLost}},
+		{"a cancellation that is not sure of it", undated(resolve), recorded(Outcome{Stamp: Stamp{SureFrom: noon}}), Ruling{Answer: Unsure}},
 	} {
 		c.state.Time, c.state.Clock, c.state.Window = noon, noon, 10*minute
 		if got := Judge(&c.call, &c.state); got != c.want {
