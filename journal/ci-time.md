@@ -32,18 +32,18 @@ So the wall time was a few long chains of tests that mostly wait, and not a lack
 
 The simulator's three large tests take 40 to 60 s each when alone. One keeps 600 MB alive. Beside them the 2,500 small runs, which allocate quickly, made the collector mark those heaps again and again under the memory limit. I first suspected the cost of a seed, and a profile showed nothing to gain there.
 
-With an empty build cache, installing and compiling take 77 s.
+With an empty build cache, installing and compiling take 77 s. The one run of `.ci/run` that I let end took 11:40 and 205 core-minutes, with a warm cache, of which 41 s were for installing and compiling. Three of its tests failed.
 
 ## Turns
 
 `-p` and `-parallel` limit packages and the tests in each, but not the clusters on the machine. Low values leave the cores idle while the last package runs, and high ones starve everything at first. So a test that starts processes now takes one of a fixed number of file locks, which all packages and stages share.
 
 - Taking the turn in `testcluster.New` would have needed no edits. But tests with two clusters could deadlock, and some start their time limit before their cluster.
-- My first version filled 38 GB of disk. The old limit of three fault scenarios at once had been about the disk too, and two tests of stand-ins take 5 GB each. Such tests now share three more turns, and the peak that I saw since is 29 GB.
+- My first version filled 38 GB of disk. The old limit of three fault scenarios at once had been about the disk too, and two tests of stand-ins take 5 GB each. Such tests now share three more turns, and the peak that I saw since is 32 GB.
 
 ## The race detector on the log and the store
 
-At full size the store's tests had not reached a quarter of their number after four minutes. The time is the detector's own, mostly on the copies of the simulated disk. So that pass uses `-short`: a quarter of the seeds, and one image of a crash in ten. The log then takes 110 s of CPU and the store about 400 s. The plain run keeps every case. It found no race.
+At full size the store's tests had not reached a quarter of their number after three minutes. The time is the detector's own, mostly on the copies of the simulated disk. So that pass uses `-short`: a quarter of the seeds, and one image of a crash in ten. The log then takes 110 s of CPU and the store about 400 s. The plain run keeps every case. It found no race.
 
 ## Tests that failed under this load
 
@@ -58,7 +58,7 @@ At full size the store's tests had not reached a quarter of their number after f
 | `TestScripts` | A large call waited 2 s and gave way, as documented | It times its calls, like the scripts across failovers |
 | The contract tests under the detector | Starved nodes were replaced without end, and a scan took 343 s instead of 55 s | Their shared cluster has `PatientService` |
 
-A panic in one test of `cmd/catena` also left a `catena up` running on the old releases' fixed ports, which failed the next two runs. Its commands now die with the test.
+A panic in one test of `cmd/catena` also left a `catena up` running on the old releases' fixed ports, which failed two other runs. Its commands now die with the test.
 
 ## Not done
 
