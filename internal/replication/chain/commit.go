@@ -56,15 +56,15 @@ func (r *Replica) advanceMark() bool {
 }
 
 // endMark is the mark of the chain's last member, as far as the tail knows.
-func (r *Replica) endMark() mark {
-	if r.isLast() {
-		return r.own
+func (e *epochState) endMark() mark {
+	if e.isLast() {
+		return e.own
 	}
-	return r.returned
+	return e.returned
 }
 
-func (r *Replica) wantsOpen() bool {
-	return r.isMember() && r.isTail() && r.hasTable() && r.endMark().durable >= r.opening
+func (e *epochState) wantsOpen() bool {
+	return e.isMember() && e.isTail() && e.hasTable() && e.endMark().durable >= e.opening
 }
 
 // sendReturn hands the last joiner's mark back to the tail.
@@ -116,11 +116,11 @@ func (r *Replica) receiveAck(sender int, m *Message) {
 }
 
 // repeatWrites makes up for any lost table, entry, mark or commit point.
-func (r *Replica) repeatWrites() {
-	if !r.hasTable() {
-		r.up.lacking = true
+func (e *epochState) repeatWrites() {
+	if !e.hasTable() {
+		e.up.lacking = true
 		return
 	}
-	r.down.due, r.returnDue = true, true
-	r.members[r.tail].queryDue = true
+	e.down.due, e.returnDue = true, true
+	e.members[e.tail].queryDue = true
 }

@@ -55,10 +55,10 @@ type member struct {
 	ackDue, queryDue bool
 }
 
-func (r *Replica) isMember() bool { return r.role != "" }
-func (r *Replica) isTail() bool   { return r.index == r.tail }
-func (r *Replica) isLast() bool   { return r.index == len(r.members)-1 }
-func (r *Replica) hasTable() bool { return r.opening != 0 }
+func (e *epochState) isMember() bool { return e.role != "" }
+func (e *epochState) isTail() bool   { return e.index == e.tail }
+func (e *epochState) isLast() bool   { return e.index == len(e.members)-1 }
+func (e *epochState) hasTable() bool { return e.opening != 0 }
 
 // isOpen reports whether the opening entry is known to be committed.
 func (r *Replica) isOpen() bool { return r.hasTable() && r.commit >= r.opening }

@@ -62,16 +62,16 @@ func (r *Replica) startRound() {
 	r.repeatQueries()
 }
 
-func (r *Replica) repeatQueries() {
-	for i := range r.members {
-		if r.members[i].confirmed < r.confirmations.asked {
-			r.members[i].queryDue = true
+func (e *epochState) repeatQueries() {
+	for i := range e.members {
+		if e.members[i].confirmed < e.confirmations.asked {
+			e.members[i].queryDue = true
 		}
 	}
 }
 
-func (r *Replica) receiveQuery(sender int, m *Message) {
-	other := &r.members[sender]
+func (e *epochState) receiveQuery(sender int, m *Message) {
+	other := &e.members[sender]
 	other.round, other.ackDue = max(other.round, m.Round), true
 }
 
