@@ -41,7 +41,7 @@ func parseDraftName(name string) (draftID, bool) {
 	return draftID(id), true
 }
 
-func (l *Log) draftPath(id draftID) string { return l.fs.PathJoin(l.dir, id.name()) }
+func (d *folder) draftPath(id draftID) string { return d.fs.PathJoin(d.dir, id.name()) }
 
 // draft is one that this run has written to, and that no flush has had.
 type draft struct {

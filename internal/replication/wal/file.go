@@ -139,7 +139,7 @@ func alignedBuffer(capacity int) []byte {
 	return b[skip : skip : skip+capacity]
 }
 
-func (l *Log) path(f *file) string { return l.fs.PathJoin(l.dir, f.name()) }
+func (d *folder) path(f *file) string { return d.fs.PathJoin(d.dir, f.name()) }
 
 // prepareSegment returns a segment that durably exists and whose blocks have
 // all been written before, so that syncing a round changes no metadata. It
@@ -195,18 +195,18 @@ func (l *Log) claimBlocks(f *file, size uint32) (uint32, error) {
 
 // recycle gives a dead segment f's name, and returns its length. It returns zero, and leaves
 // neither name, if the file is not the log's to write over, or is not as the log left it.
-func (l *Log) recycle(old, f *file) (int64, error) {
-	if err := l.fs.Rename(l.path(old), l.path(f)); errors.Is(err, fs.ErrNotExist) {
+func (d *folder) recycle(old, f *file) (int64, error) {
+	if err := d.fs.Rename(d.path(old), d.path(f)); errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
 	}
-	info, err := l.fs.Stat(l.path(f))
+	info, err := d.fs.Stat(d.path(f))
 	if err != nil {
 		return 0, err
 	}
 	if _, links := durable.Identify(info); links > 1 || info.Size() < int64(old.size) {
-		return 0, l.fs.RemoveAll(l.path(f))
+		return 0, d.fs.RemoveAll(d.path(f))
 	}
 	return int64(old.size), nil
 }
@@ -221,8 +221,8 @@ func inodeOf(info fs.FileInfo, err error) (uint64, error) {
 
 // checkInPlace fails unless a start would find the segment. One that has been removed
 // or replaced, alone or with the whole folder, takes writes and syncs as before.
-func (l *Log) checkInPlace(f *file) error {
-	inode, err := inodeAt(l.fs, f.path)
+func (d *folder) checkInPlace(f *file) error {
+	inode, err := inodeAt(d.fs, f.path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && inode != f.inode {
 		return fmt.Errorf("%s is in use, but it or its folder has been removed, moved or replaced", f.name())
 	}
@@ -264,8 +264,8 @@ var errUnreadable = fmt.Errorf("%w: a block cannot be read", ErrDamaged)
 // load returns the first n bytes of f, or as many as it has. buf is nil or an
 // earlier result, which it may reuse. With errUnreadable it still returns the
 // content, in which the bad blocks are zeros.
-func (l *Log) load(f *file, n uint32, buf []byte) ([]byte, error) {
-	h, err := l.fs.Open(l.path(f))
+func (d *folder) load(f *file, n uint32, buf []byte) ([]byte, error) {
+	h, err := d.fs.Open(d.path(f))
 	if err != nil {
 		return buf[:0], blame(f.name(), err)
 	}
@@ -344,24 +344,24 @@ func (l *Log) listFiles() ([]*file, error) {
 	return files, nil
 }
 
-func (l *Log) removeFiles(files []*file, drafts ...draftID) error {
+func (d *folder) removeFiles(files []*file, drafts ...draftID) error {
 	if len(files)+len(drafts) == 0 {
 		return nil
 	}
 	for _, f := range files {
-		remove := l.fs.Remove
+		remove := d.fs.Remove
 		if !f.spill && !f.reusable() {
 			// That keeps it from becoming a spare.
-			remove = l.fs.RemoveAll
+			remove = d.fs.RemoveAll
 		}
-		if err := remove(l.path(f)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := remove(d.path(f)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	for _, id := range drafts {
-		if err := l.fs.Remove(l.draftPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := d.fs.Remove(d.draftPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	return durable.SyncDir(l.fs, l.dir)
+	return durable.SyncDir(d.fs, d.dir)
 }

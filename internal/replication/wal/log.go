@@ -89,8 +89,7 @@ type Options struct {
 
 // Log is an open log. Any goroutine may call its methods.
 type Log struct {
-	fs        vfs.FS
-	dir       string
+	folder
 	takeSpare func(string, int64) int64
 	sizeCap   int64
 	// firstSize is firstSegmentSize, or Options.FirstSegment if that is less.
@@ -171,7 +170,7 @@ func Open(o Options) (*Log, error) {
 	// A spill holds this much of a segment in memory.
 	segmentSize := max(min(o.SizeCap/32, o.FlushAfter/4, maxSegmentSize), blockSize)
 	l := &Log{
-		fs: o.FS, dir: o.Dir, takeSpare: o.TakeSpare, sizeCap: o.SizeCap, mostUnflushed: o.FlushAfter, fatal: o.Fatal,
+		folder: folder{o.FS, o.Dir}, takeSpare: o.TakeSpare, sizeCap: o.SizeCap, mostUnflushed: o.FlushAfter, fatal: o.Fatal,
 		segmentSize: uint32(roundUp(int(segmentSize), blockSize)),
 		shards:      map[cluster.ShardID]*Shard{},
 		drafts:      drafts{all: map[draftID]bool{}, lent: map[draftID]bool{}, writing: make(chan struct{}, mostExtensions)},

@@ -166,8 +166,8 @@ func (c *checkpoint) replay(f *file, r *record) error {
 }
 
 // syncFile makes durable what a killed process left in the page cache.
-func (l *Log) syncFile(f *file) error {
-	h, err := l.fs.Open(l.path(f))
+func (d *folder) syncFile(f *file) error {
+	h, err := d.fs.Open(d.path(f))
 	if err != nil {
 		return err
 	}
