@@ -41,8 +41,6 @@ func parseDraftName(name string) (draftID, bool) {
 	return draftID(id), true
 }
 
-func (d *folder) draftPath(id draftID) string { return d.fs.PathJoin(d.dir, id.name()) }
-
 // draft is one that this run has written to, and that no flush has had.
 type draft struct {
 	id draftID

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -139,8 +138,6 @@ func alignedBuffer(capacity int) []byte {
 	return b[skip : skip : skip+capacity]
 }
 
-func (d *folder) path(f *file) string { return d.fs.PathJoin(d.dir, f.name()) }
-
 // prepareSegment returns a segment that durably exists and whose blocks have
 // all been written before, so that syncing a round changes no metadata. It
 // recycles old, or if that is nil, a spare. The salt tells its records from the stale ones.
@@ -193,40 +190,12 @@ func (l *Log) claimBlocks(f *file, size uint32) (uint32, error) {
 	return size, err
 }
 
-// recycle gives a dead segment f's name, and returns its length. It returns zero, and leaves
-// neither name, if the file is not the log's to write over, or is not as the log left it.
-func (d *folder) recycle(old, f *file) (int64, error) {
-	if err := d.fs.Rename(d.path(old), d.path(f)); errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
-	info, err := d.fs.Stat(d.path(f))
-	if err != nil {
-		return 0, err
-	}
-	if _, links := durable.Identify(info); links > 1 || info.Size() < int64(old.size) {
-		return 0, d.fs.RemoveAll(d.path(f))
-	}
-	return int64(old.size), nil
-}
-
 func inodeOf(info fs.FileInfo, err error) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
 	inode, _ := durable.Identify(info)
 	return inode, nil
-}
-
-// checkInPlace fails unless a start would find the segment. One that has been removed
-// or replaced, alone or with the whole folder, takes writes and syncs as before.
-func (d *folder) checkInPlace(f *file) error {
-	inode, err := inodeAt(d.fs, f.path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && inode != f.inode {
-		return fmt.Errorf("%s is in use, but it or its folder has been removed, moved or replaced", f.name())
-	}
-	return err
 }
 
 // zerosNeed has the next segment ready before the present one is full.
@@ -260,45 +229,6 @@ func (l *Log) writeZeros(h vfs.File, start, size uint32) error {
 // errUnreadable says that the disk gives an error for a part of a file. It
 // counts as ErrDamaged for whoever needs those bytes now, but leaves no verdict on the disk.
 var errUnreadable = fmt.Errorf("%w: a block cannot be read", ErrDamaged)
-
-// load returns the first n bytes of f, or as many as it has. buf is nil or an
-// earlier result, which it may reuse. With errUnreadable it still returns the
-// content, in which the bad blocks are zeros.
-func (d *folder) load(f *file, n uint32, buf []byte) ([]byte, error) {
-	h, err := d.fs.Open(d.path(f))
-	if err != nil {
-		return buf[:0], blame(f.name(), err)
-	}
-	block := bypassCache(h)
-	blocks := roundUp(int(n), block)
-	if cap(buf) < blocks {
-		buf = alignedBuffer(blocks)
-	}
-	buf = buf[:blocks]
-	var got int
-	var unreadable error
-	for step := len(buf); got < len(buf) && err == nil; {
-		part := buf[got:min(got+step, len(buf))]
-		var read int
-		read, err = h.ReadAt(part, int64(got))
-		switch {
-		case durable.Unreadable(err) && step > block:
-			// A large read fails as a whole, so the rest is taken block by block.
-			step, read, err = block, read&^(block-1), nil
-		case durable.Unreadable(err):
-			clear(part)
-			unreadable, read, err = blame(f.name(), err), len(part), nil
-		case read%block != 0:
-			// Direct I/O may refuse to look past an end that is inside a block.
-			err = io.EOF
-		}
-		got += read
-	}
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	return buf[:min(got, int(n))], cmp.Or(err, h.Close(), unreadable)
-}
 
 // blame turns the error of a read of a file into damage, if it speaks of the file rather than the system.
 func blame(name string, err error) error {
@@ -342,26 +272,4 @@ func (l *Log) listFiles() ([]*file, error) {
 		files = append(files, f)
 	}
 	return files, nil
-}
-
-func (d *folder) removeFiles(files []*file, drafts ...draftID) error {
-	if len(files)+len(drafts) == 0 {
-		return nil
-	}
-	for _, f := range files {
-		remove := d.fs.Remove
-		if !f.spill && !f.reusable() {
-			// That keeps it from becoming a spare.
-			remove = d.fs.RemoveAll
-		}
-		if err := remove(d.path(f)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	for _, id := range drafts {
-		if err := d.fs.Remove(d.draftPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return durable.SyncDir(d.fs, d.dir)
 }

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -163,13 +162,4 @@ func (c *checkpoint) replay(f *file, r *record) error {
 		return fmt.Errorf("a record has the unknown kind %d", r.kind)
 	}
 	return nil
-}
-
-// syncFile makes durable what a killed process left in the page cache.
-func (d *folder) syncFile(f *file) error {
-	h, err := d.fs.Open(d.path(f))
-	if err != nil {
-		return err
-	}
-	return errors.Join(h.Sync(), h.Close())
 }

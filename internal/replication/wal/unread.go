@@ -71,18 +71,6 @@ func (l *Log) keepsLocked(f *file) bool {
 	return len(l.bookmarks) > 0 && f.number <= l.bookmarks[len(l.bookmarks)-1].through
 }
 
-func (d *folder) removeBookmarks(bookmarks []bookmark) error {
-	if len(bookmarks) == 0 {
-		return nil
-	}
-	for _, b := range bookmarks {
-		if err := d.fs.RemoveAll(d.fs.PathJoin(d.dir, b.name())); err != nil {
-			return err
-		}
-	}
-	return durable.SyncDir(d.fs, d.dir)
-}
-
 // recoverAll returns the log's state, the next segment's number, and the bookmarks that end once that state is durable.
 func (l *Log) recoverAll(found []*file, lastRun cluster.RunID) (state *checkpoint, number uint64, ended []bookmark, err error) {
 	witnessed, err := l.readWitness()
