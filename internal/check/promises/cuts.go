@@ -50,7 +50,7 @@ func (n *nemesis) isolateOne() error { return n.cutOff(n.victims()[:1]) }
 
 func (n *nemesis) cutOff(side []*process) error {
 	return steps(n.healed, n.note("cut off", side),
-		n.during(n.around(side), n.serving("with up to f nodes cut off"), n.wait(3000)))
+		n.during(n.around(side), n.operator.serving("with up to f nodes cut off"), n.wait(3000)))
 }
 
 // split cuts the membership leader off together with some nodes, which go on trusting it.
@@ -58,8 +58,8 @@ func (n *nemesis) split() error {
 	if err := n.healed(); err != nil {
 		return err
 	}
-	side := slices.Concat(n.victims(), []*process{n.leader()})
-	return steps(n.note("cut off", side), n.during(n.around(side), n.serving("with a minority cut off"), n.wait(3000)))
+	side := slices.Concat(n.victims(), []*process{n.operator.leader()})
+	return steps(n.note("cut off", side), n.during(n.around(side), n.operator.serving("with a minority cut off"), n.wait(3000)))
 }
 
 // isolateAndCrash leaves the nodes that were cut off, and so are out of date, as the only ones
@@ -68,7 +68,7 @@ func (n *nemesis) isolateAndCrash() error {
 	side := n.victims()
 	rest := without(n.nodes, side)
 	return steps(n.healed, n.note("cut off", side),
-		n.during(n.around(side), n.serving("with up to f nodes cut off"), n.wait(1500), n.send(syscall.SIGKILL, rest...)),
+		n.during(n.around(side), n.operator.serving("with up to f nodes cut off"), n.wait(1500), n.send(syscall.SIGKILL, rest...)),
 		n.wait(2000), n.restart(300, rest...))
 }
 
@@ -81,7 +81,7 @@ func (n *nemesis) flapRack() error {
 	}
 	away, back := n.during(n.around(rack), sleep(300, 1500)), sleep(100, 700)
 	flap := func() error { return steps(away, back) }
-	return steps(n.healed, n.note("flapping", rack), amid(flap, sleep(2000, 5000), n.serving("while a rack flaps")))
+	return steps(n.healed, n.note("flapping", rack), amid(flap, sleep(2000, 5000), n.operator.serving("while a rack flaps")))
 }
 
 // fray cuts a sixth of all links, each one way, several times over.
@@ -96,7 +96,7 @@ func (n *nemesis) fray() error {
 			}
 		}
 		// Heartbeats make sure that the cut has something to hold.
-		links = append(links, link{n.victims()[0], n.leader()})
+		links = append(links, link{n.victims()[0], n.operator.leader()})
 		if err := steps(n.note("cut one way", links), n.during(links, n.wait(2000)), n.wait(500)); err != nil {
 			return err
 		}

@@ -15,11 +15,14 @@ import (
 // No episode damages more than f disks, and those that damage any start and end with whole chains.
 type nemesis struct {
 	*cluster
-	ctx    context.Context
-	load   *workload
-	random *rand.Rand
-	// frozen says that the cluster must turn writes away.
-	frozen bool
+	ctx      context.Context
+	load     *workload
+	random   *rand.Rand
+	operator *operator
+}
+
+func newNemesis(ctx context.Context, c *cluster, load *workload, random *rand.Rand) *nemesis {
+	return &nemesis{cluster: c, ctx: ctx, load: load, random: random, operator: &operator{cluster: c, ctx: ctx, load: load}}
 }
 
 // deck returns the episodes that the options ask for.
@@ -170,19 +173,19 @@ func (n *nemesis) restart(gap int, processes ...*process) step {
 }
 
 // serving demands that every shard works in the present situation.
-func (n *nemesis) serving(situation string) step {
+func (o *operator) serving(situation string) step {
 	return func() error {
 		began := time.Now()
 		report := func() error {
-			n.load.logf("serving after %v %s", time.Since(began).Round(time.Millisecond), situation)
+			o.load.logf("serving after %v %s", time.Since(began).Round(time.Millisecond), situation)
 			return nil
 		}
-		demands := []step{n.load.probe, report, n.load.probeLarge, n.load.probeProgress}
-		if n.frozen {
-			demands = []step{n.load.probeFrozen, report}
+		demands := []step{o.load.probe, report, o.load.probeLarge, o.load.probeProgress}
+		if o.frozen {
+			demands = []step{o.load.probeFrozen, report}
 		}
 		if err := steps(demands...); err != nil {
-			text, _ := n.tool("status") // an error's text is as good
+			text, _ := o.tool("status") // an error's text is as good
 			return fmt.Errorf("a shard stayed unavailable %s: %w\n%s", situation, err, text)
 		}
 		return nil
@@ -221,15 +224,15 @@ func (n *nemesis) flap() error {
 // longAbsence keeps f nodes away for longer than the stand-ins' grace.
 func (n *nemesis) longAbsence() error {
 	down := n.choose(n.nodes, tolerated)
-	return steps(n.healed, n.send(syscall.SIGKILL, down...), n.serving("with f nodes down"),
+	return steps(n.healed, n.send(syscall.SIGKILL, down...), n.operator.serving("with f nodes down"),
 		func() error { time.Sleep(4 * time.Second); return nil }, n.restart(300, down...))
 }
 
 // leader returns the membership leader, or any member if there is none.
-func (n *nemesis) leader() *process {
-	leader := n.members[0]
-	if s, err := n.status(); err == nil {
-		for _, p := range n.members {
+func (o *operator) leader() *process {
+	leader := o.members[0]
+	if s, err := o.status(); err == nil {
+		for _, p := range o.members {
 			if slices.ContainsFunc(s.Membership, func(m processStatus) bool { return m.Leader && m.Name == p.Name }) {
 				leader = p
 			}
@@ -240,7 +243,7 @@ func (n *nemesis) leader() *process {
 
 // loseLeader takes the membership leader away just as it has a repair to make.
 func (n *nemesis) loseLeader() error {
-	leader := n.leader()
+	leader := n.operator.leader()
 	away, back := n.send(syscall.SIGKILL, leader), n.restart(1, leader)
 	if n.random.IntN(2) == 0 {
 		away, back = n.send(syscall.SIGSTOP, leader), n.send(syscall.SIGCONT, leader)
@@ -251,7 +254,7 @@ func (n *nemesis) loseLeader() error {
 
 func (n *nemesis) loseQuorum() error {
 	down := n.choose(n.members, 2+n.random.IntN(2))
-	return steps(n.healed, n.send(syscall.SIGKILL, down...), n.wait(3000), n.serving("without a membership quorum"),
+	return steps(n.healed, n.send(syscall.SIGKILL, down...), n.wait(3000), n.operator.serving("without a membership quorum"),
 		n.crash, n.wait(1000), n.restart(300, down...))
 }
 
@@ -305,7 +308,7 @@ func (n *nemesis) damageBesideStandIns() error {
 	if n.random.IntN(2) == 0 {
 		down = without(n.nodes, chain[:1])
 	}
-	return steps(n.prepare(hurt...), n.send(syscall.SIGKILL, away), n.serving("with one node down"), n.wait(2000),
+	return steps(n.prepare(hurt...), n.send(syscall.SIGKILL, away), n.operator.serving("with one node down"), n.wait(2000),
 		n.send(syscall.SIGKILL, down...), rollBack(hurt...), n.restart(400, append(slices.Clone(down), away)...), n.healed)
 }
 
@@ -331,24 +334,24 @@ func (n *nemesis) chain() ([]*process, error) {
 // destroy follows the manual for nodes that have died: declare, remove, and start them afresh.
 func (n *nemesis) destroy() error {
 	lost := n.victims()
-	return steps(n.healed, n.send(syscall.SIGKILL, lost...), wipe(lost...), n.order("destroyed", lost...),
-		n.serving("with disks declared destroyed"), n.order("remove", lost...), n.restart(300, lost...), n.healed)
+	return steps(n.healed, n.send(syscall.SIGKILL, lost...), wipe(lost...), n.operator.order("destroyed", lost...),
+		n.operator.serving("with disks declared destroyed"), n.operator.order("remove", lost...), n.restart(300, lost...), n.healed)
 }
 
 // destroyInBlackout demands a recovery from one disk of a chain, once the others are declared lost.
 func (n *nemesis) destroyInBlackout() error {
 	lost := n.choose(n.nodes, tolerated)
 	return steps(n.healed, n.send(syscall.SIGKILL, n.everyone()...), wipe(lost...),
-		n.restart(100, without(n.everyone(), lost)...), n.wait(2000), n.order("destroyed", lost...),
-		n.serving("after a blackout, with f disks declared destroyed"), n.restart(300, lost...), n.healed)
+		n.restart(100, without(n.everyone(), lost)...), n.wait(2000), n.operator.order("destroyed", lost...),
+		n.operator.serving("after a blackout, with f disks declared destroyed"), n.restart(300, lost...), n.healed)
 }
 
 // order repeats an operator's command for each node until the cluster is ready to take it.
-func (n *nemesis) order(verb string, nodes ...*process) step {
+func (o *operator) order(verb string, nodes ...*process) step {
 	return func() error {
 		for _, p := range nodes {
 			for deadline := time.Now().Add(patience); ; time.Sleep(200 * time.Millisecond) {
-				_, err := n.tool(verb, p.Name)
+				_, err := o.tool(verb, p.Name)
 				if err == nil {
 					break
 				}
@@ -356,7 +359,7 @@ func (n *nemesis) order(verb string, nodes ...*process) step {
 					return err
 				}
 			}
-			n.load.logf("%s: %v", verb, p)
+			o.load.logf("%s: %v", verb, p)
 		}
 		return nil
 	}
@@ -385,42 +388,42 @@ func (n *nemesis) blackoutTwice() error {
 func (n *nemesis) blackoutWithAbsence() error {
 	nodes := n.choose(n.nodes, nodeCount)
 	away := nodes[0].Name
-	goOn := n.attend(func(s shardStatus) bool { return s.Available },
+	goOn := n.operator.attend(func(s shardStatus) bool { return s.Available },
 		func(s shardStatus) bool { return slices.Contains(s.RecoversWithout, away) }, "recover", "--without", away)
 	// The node may have logged writes that were in flight when the power went.
-	discard := n.attend(func(s shardStatus) bool { return s.Problem == "" },
+	discard := n.operator.attend(func(s shardStatus) bool { return s.Problem == "" },
 		func(s shardStatus) bool { return slices.Contains(s.KeptBy, away) }, "discard", away)
 	return steps(n.healed, n.send(syscall.SIGKILL, n.everyone()...), n.restart(100, slices.Concat(n.members, nodes[1:])...),
-		n.awaitDown(nodes[0]), goOn, n.serving("after a blackout, with one node away"), n.wait(1000), n.restart(1, nodes[0]), discard, n.healed)
+		n.operator.awaitDown(nodes[0]), goOn, n.operator.serving("after a blackout, with one node away"), n.wait(1000), n.restart(1, nodes[0]), discard, n.healed)
 }
 
 // awaitDown waits until the service has missed p. A new leader at first reports the chains as they were.
-func (n *nemesis) awaitDown(p *process) step {
+func (o *operator) awaitDown(p *process) step {
 	return func() error {
-		return n.awaitStatus(p.Name+" is down", func(s status) bool {
+		return o.awaitStatus(p.Name+" is down", func(s status) bool {
 			return slices.ContainsFunc(s.Nodes, func(l processStatus) bool { return l.Name == p.Name && l.State == "down" })
 		})
 	}
 }
 
 // awaitStatus waits for a current status for which holds is true.
-func (n *nemesis) awaitStatus(what string, holds func(status) bool) error {
+func (o *operator) awaitStatus(what string, holds func(status) bool) error {
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
-		if s, err := n.status(); err == nil && s.Current && holds(s) {
+		if s, err := o.status(); err == nil && s.Current && holds(s) {
 			return nil
 		}
 	}
-	text, _ := n.tool("status") // an error's text is as good
+	text, _ := o.tool("status") // an error's text is as good
 	return fmt.Errorf("waited %v until %s:\n%s", patience, what, text)
 }
 
 // attend runs a command whenever a shard's status calls for it, until all shards are done.
-func (n *nemesis) attend(done, callsForIt func(shardStatus) bool, command ...string) step {
+func (o *operator) attend(done, callsForIt func(shardStatus) bool, command ...string) step {
 	return func() error {
-		return n.awaitStatus(fmt.Sprint("the shards settle with ", command), func(s status) bool {
+		return o.awaitStatus(fmt.Sprint("the shards settle with ", command), func(s status) bool {
 			if slices.ContainsFunc(s.Shards, callsForIt) {
-				_, err := n.tool(command...)
-				n.load.logf("%v: %v", command, err)
+				_, err := o.tool(command...)
+				o.load.logf("%v: %v", command, err)
 				return false
 			}
 			return !slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return !done(s) })
@@ -444,7 +447,7 @@ func (n *nemesis) blackoutWithLateNode() error {
 func (n *nemesis) leaveOne() error {
 	down := n.choose(n.nodes, nodeCount-1)
 	return steps(n.send(syscall.SIGKILL, down[:2]...), n.wait(1000), n.send(syscall.SIGKILL, down[2:]...),
-		n.noWrites("with one node alive"), n.restart(300, down...))
+		n.operator.noWrites("with one node alive"), n.restart(300, down...))
 }
 
 // largeRack draws one of the two racks of three that have two nodes.
@@ -458,20 +461,20 @@ func (n *nemesis) largeRack() []*process {
 func (n *nemesis) leaveOneRack() error {
 	lone := n.largeRack()
 	down := n.choose(without(n.nodes, lone), nodeCount-len(lone))
-	begin := []step{n.healed, n.send(syscall.SIGKILL, down[:2]...), n.serving("with f nodes down"), n.wait(2000),
-		n.send(syscall.SIGKILL, down[2]), n.noWrites("with one rack of three alive")}
+	begin := []step{n.healed, n.send(syscall.SIGKILL, down[:2]...), n.operator.serving("with f nodes down"), n.wait(2000),
+		n.send(syscall.SIGKILL, down[2]), n.operator.noWrites("with one rack of three alive")}
 	if n.random.IntN(2) == 0 {
-		return steps(append(begin, n.restart(1, down[0]), n.serving("with one node of a second rack"), n.restart(300, down[1:]...))...)
+		return steps(append(begin, n.restart(1, down[0]), n.operator.serving("with one node of a second rack"), n.restart(300, down[1:]...))...)
 	}
 	return steps(append(begin, n.send(syscall.SIGKILL, lone...), wipe(lone...), n.restart(300, n.nodes...), n.healed)...)
 }
 
 // noWrites demands that no new write gets an outcome for some seconds.
-func (n *nemesis) noWrites(situation string) step {
+func (o *operator) noWrites(situation string) step {
 	return func() error {
-		since, tried := n.load.now(), 0
+		since, tried := o.load.now(), 0
 		time.Sleep(3 * time.Second)
-		for _, c := range slices.Concat(n.load.all(), n.load.allSpanning()) {
+		for _, c := range slices.Concat(o.load.all(), o.load.allSpanning()) {
 			if c.Start <= since || !c.hasID() {
 				continue
 			}
@@ -479,7 +482,7 @@ func (n *nemesis) noWrites(situation string) step {
 				return fmt.Errorf("a write was acknowledged %s: %v", situation, c)
 			}
 		}
-		n.load.logf("none of %d writes was acknowledged %s", tried, situation)
+		o.load.logf("none of %d writes was acknowledged %s", tried, situation)
 		return nil
 	}
 }

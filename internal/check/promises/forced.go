@@ -74,15 +74,15 @@ func (n *nemesis) forceRecovery(way string, trails []*trail) error {
 		}
 		return nil
 	}
-	kept := func() error { return n.keptBy(absent, lost) }
+	kept := func() error { return n.operator.keptBy(absent, lost) }
 	loseService := func() error { return nil }
 	if way == "rebuild-membership" {
 		loseService = wipe(n.members...)
 	}
 	return steps(each((*trail).begin), n.copyBefore(each((*trail).extend), absent, old),
 		n.send(syscall.SIGKILL, n.everyone()...), rollBack(old...), loseService, n.restart(50, without(n.everyone(), chain[:1])...),
-		n.force(way, absent), n.serving("after "+way), each((*trail).redo), findLost,
-		n.restart(1, absent), kept, n.wait(2000), n.send(syscall.SIGKILL, absent), n.restart(1, absent), n.serving("beside a kept copy"), kept,
+		n.force(way, absent), n.operator.serving("after "+way), each((*trail).redo), findLost,
+		n.restart(1, absent), kept, n.wait(2000), n.send(syscall.SIGKILL, absent), n.restart(1, absent), n.operator.serving("beside a kept copy"), kept,
 		n.discardKept, each((*trail).checkGuards))
 }
 
@@ -93,7 +93,7 @@ func (n *nemesis) copyBefore(writes step, absent *process, old []*process) step 
 		var before, after status
 		look := func(into *status) step {
 			return func() error {
-				return n.awaitStatus("the chains are whole", func(s status) bool { *into = s; return n.whole(s) })
+				return n.operator.awaitStatus("the chains are whole", func(s status) bool { *into = s; return n.whole(s) })
 			}
 		}
 		if err := steps(look(&before), n.keepCopies(old...), n.healed, writes, n.healed, look(&after)); err != nil {
@@ -121,12 +121,12 @@ func (n *nemesis) copyBefore(writes step, absent *process, old []*process) step 
 // force gives the operator's word that the shards are to go on without a node. If a chain changed
 // after the folders were copied, other nodes may prove the loss, and then only accept-loss will do.
 func (n *nemesis) force(way string, absent *process) step {
-	first := n.awaitDown(absent)
+	first := n.operator.awaitDown(absent)
 	switch way {
 	case "destroyed":
-		first = n.order(way, absent)
+		first = n.operator.order(way, absent)
 	case "rebuild-membership":
-		first = n.rebuild("--destroyed", []*process{absent})
+		first = n.operator.rebuild("--destroyed", []*process{absent})
 	}
 	return func() error {
 		if err := first(); err != nil {
@@ -134,7 +134,7 @@ func (n *nemesis) force(way string, absent *process) step {
 		}
 		// Each accept-loss begins the shard's recovery anew, so it is given once.
 		accepted := map[int]bool{}
-		return n.awaitStatus("the shards recover", func(s status) bool {
+		return n.operator.awaitStatus("the shards recover", func(s status) bool {
 			for id, shard := range s.Shards {
 				switch waits := slices.Contains(shard.RecoversWithout, absent.Name); {
 				case accepted[id]:
@@ -154,8 +154,8 @@ func (n *nemesis) force(way string, absent *process) step {
 }
 
 // keptBy demands that the status names p as the keeper of a copy, and that its folder has the lost saves.
-func (n *nemesis) keptBy(p *process, lost []*trail) error {
-	err := n.awaitStatus(p.Name+" is said to keep the only copy of acknowledged writes", func(s status) bool {
+func (o *operator) keptBy(p *process, lost []*trail) error {
+	err := o.awaitStatus(p.Name+" is said to keep the only copy of acknowledged writes", func(s status) bool {
 		return slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return slices.Contains(s.KeptBy, p.Name) }) &&
 			slices.ContainsFunc(s.Nodes, func(l processStatus) bool { return l.PID == p.PID() && l.State != "down" })
 	})

@@ -26,8 +26,8 @@ func (n *nemesis) addFreezes(episodes []step) []step {
 // whileFrozen runs an episode between a freeze and a thaw, either of which may meet a crash.
 func (n *nemesis) whileFrozen(episode step) step {
 	return func() error {
-		return steps(n.amidCrash(n.insistOn(freezeCall)), n.serving("as soon as it is frozen"), episode,
-			n.serving("after faults in a freeze"), n.amidCrash(n.insistOn(thawCall)))
+		return steps(n.amidCrash(n.operator.insistOn(freezeCall)), n.operator.serving("as soon as it is frozen"), episode,
+			n.operator.serving("after faults in a freeze"), n.amidCrash(n.operator.insistOn(thawCall)))
 	}
 }
 
@@ -37,8 +37,8 @@ func (n *nemesis) thawLate() error {
 	if err := steps(n.healed, n.send(syscall.SIGSTOP, paused...)); err != nil {
 		return err
 	}
-	_ = n.attempt(thawCall, time.Duration(100+n.random.IntN(900))*time.Millisecond) // the history has its outcome
-	resume, freeze := n.send(syscall.SIGCONT, paused...), n.insistOn(freezeCall)
+	_ = n.operator.attempt(thawCall, time.Duration(100+n.random.IntN(900))*time.Millisecond) // the history has its outcome
+	resume, freeze := n.send(syscall.SIGCONT, paused...), n.operator.insistOn(freezeCall)
 	if n.random.IntN(2) == 0 {
 		return steps(resume, freeze, n.wait(1500))
 	}
@@ -59,11 +59,11 @@ func (n *nemesis) amidCrash(command step) step {
 }
 
 // insistOn repeats a freeze or a thaw until it succeeds.
-func (n *nemesis) insistOn(kind string, flags ...string) step {
+func (o *operator) insistOn(kind string, flags ...string) step {
 	return func() error {
 		for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
-			if err := n.attempt(kind, patience, flags...); err == nil || time.Now().After(deadline) {
-				n.frozen = kind == freezeCall
+			if err := o.attempt(kind, patience, flags...); err == nil || time.Now().After(deadline) {
+				o.frozen = kind == freezeCall
 				return err
 			}
 		}
@@ -71,25 +71,25 @@ func (n *nemesis) insistOn(kind string, flags ...string) step {
 }
 
 // attempt runs a freeze or a thaw once, and records it.
-func (n *nemesis) attempt(kind string, limit time.Duration, flags ...string) error {
-	c := &call{Kind: kind, Via: "command", Start: n.load.now(), Reply: reply{Outcome: applied}}
-	_, err := n.toolWithin(limit, append([]string{kind}, flags...)...)
+func (o *operator) attempt(kind string, limit time.Duration, flags ...string) error {
+	c := &call{Kind: kind, Via: "command", Start: o.load.now(), Reply: reply{Outcome: applied}}
+	_, err := o.toolWithin(limit, append([]string{kind}, flags...)...)
 	if err != nil {
 		c.Reply = reply{Outcome: unknown, Message: err.Error()}
 	}
-	n.load.finish(c)
-	n.load.logf("%s: %s %.200q", kind, c.Reply.Outcome, c.Reply.Message)
+	o.load.finish(c)
+	o.load.logf("%s: %s %.200q", kind, c.Reply.Outcome, c.Reply.Message)
 	return err
 }
 
 // demandCeded tries a thaw, after which no shard may answer a read.
-func (n *nemesis) demandCeded() error {
-	if _, err := n.toolWithin(patience, thawCall); err == nil {
+func (o *operator) demandCeded() error {
+	if _, err := o.toolWithin(patience, thawCall); err == nil {
 		return errors.New("a thaw has opened a cluster whose standby is promoted")
 	}
 	for i := range 8 * shards {
-		client := n.load.clients[i%len(n.load.clients)].client
-		if _, err := client.Get(n.ctx, fmt.Sprint(n.load.prefix, "probe-", i), "n"); err == nil {
+		client := o.load.clients[i%len(o.load.clients)].client
+		if _, err := client.Get(o.ctx, fmt.Sprint(o.load.prefix, "probe-", i), "n"); err == nil {
 			return errors.New("a cluster whose standby is promoted has answered a read")
 		}
 	}

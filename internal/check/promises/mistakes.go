@@ -44,9 +44,9 @@ func (m *limits) mistakes(routes ...route) {
 }
 
 // checkCommand demands that the catena command exits with 0 only for an applied write or an answered read.
-func (n *nemesis) checkCommand() error {
+func (o *operator) checkCommand() error {
 	const refusal, missing, mistake = 3, 4, 8
-	partition := n.load.prefix + "command"
+	partition := o.load.prefix + "command"
 	for _, test := range []struct {
 		code int
 		args []string
@@ -64,7 +64,7 @@ func (n *nemesis) checkCommand() error {
 		{0, []string{"clear"}},
 		{missing, []string{"get", "gold"}},
 	} {
-		output, err := n.tool(append([]string{test.args[0], partition}, test.args[1:]...)...)
+		output, err := o.tool(append([]string{test.args[0], partition}, test.args[1:]...)...)
 		code := 0
 		if exit, is := errors.AsType[*exec.ExitError](err); is {
 			code = exit.ExitCode()

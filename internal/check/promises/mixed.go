@@ -46,7 +46,7 @@ func (n *nemesis) keepMixing(faults context.Context) (stop step) {
 	return background(faults, func(ctx context.Context) error {
 		var group errgroup.Group
 		group.Go(func() error { return n.keepForgetting(ctx) })
-		group.Go(func() error { return n.keepImporting(ctx) })
+		group.Go(func() error { return n.operator.keepImporting(ctx) })
 		return group.Wait()
 	})
 }

@@ -18,7 +18,7 @@ func (n *nemesis) keepMoving() (stop func() error, _ error) {
 	if !n.load.options.Moves {
 		return func() error { return nil }, nil
 	}
-	if err := steps(n.mustReshard(mostShards), n.healed, n.mustReshard(mostShards-1)); err != nil {
+	if err := steps(n.operator.mustReshard(mostShards), n.healed, n.operator.mustReshard(mostShards-1)); err != nil {
 		return nil, err
 	}
 	stopMoves := background(n.ctx, func(ctx context.Context) error {
@@ -32,32 +32,32 @@ func (n *nemesis) keepMoving() (stop func() error, _ error) {
 				isolated = owners[random.IntN(len(owners))].name
 				args = []string{"isolate", isolated}
 			}
-			if n.move(args) && args[1] == "--undo" {
+			if n.operator.move(args) && args[1] == "--undo" {
 				isolated = ""
 			}
 		}
 		return nil
 	})
-	stopBackups := n.keepBackingUp()
+	stopBackups := n.operator.keepBackingUp()
 	return func() error {
-		return errors.Join(stopMoves(), steps(n.healed, n.mustReshard(shards)), stopBackups())
+		return errors.Join(stopMoves(), steps(n.healed, n.operator.mustReshard(shards)), stopBackups())
 	}, nil
 }
 
 // move reports whether the command has succeeded.
-func (n *nemesis) move(args []string) bool {
-	output, err := n.tool(append(args, "--patience", "5s")...)
+func (o *operator) move(args []string) bool {
+	output, err := o.tool(append(args, "--patience", "5s")...)
 	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
-	n.load.logf("%s: %s", strings.Join(args, " "), lines[len(lines)-1])
+	o.load.logf("%s: %s", strings.Join(args, " "), lines[len(lines)-1])
 	return err == nil
 }
 
 // mustReshard runs the command again only if splits have kept undoing its work. Each shard splits once, so those end.
-func (n *nemesis) mustReshard(count int) step {
+func (o *operator) mustReshard(count int) step {
 	return func() error {
 		for deadline := time.Now().Add(3 * patience); ; {
-			output, err := n.toolWithin(3*patience, "reshard", fmt.Sprint(count))
-			if !n.load.options.Mixed || !strings.Contains(string(output), "the ranges keep changing") || time.Now().After(deadline) {
+			output, err := o.toolWithin(3*patience, "reshard", fmt.Sprint(count))
+			if !o.load.options.Mixed || !strings.Contains(string(output), "the ranges keep changing") || time.Now().After(deadline) {
 				return err
 			}
 		}

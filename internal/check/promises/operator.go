@@ -160,3 +160,12 @@ func (c *cluster) awaitWhole(ctx context.Context) error {
 	}
 	return nil
 }
+
+// An operator runs the commands that a person would, and checks what they do. It causes no fault, and draws none.
+type operator struct {
+	*cluster
+	ctx  context.Context
+	load *workload
+	// frozen says that the cluster must turn writes away.
+	frozen bool
+}

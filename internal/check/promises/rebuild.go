@@ -11,7 +11,7 @@ import (
 // loseService empties every member's folder under running nodes.
 func (n *nemesis) loseService() error {
 	return steps(n.healed, n.send(syscall.SIGKILL, n.members...), wipe(n.members...), n.restart(100, n.members...),
-		n.wait(2000), n.serving("with the membership service lost"), n.rebuild("", nil), n.healed)
+		n.wait(2000), n.operator.serving("with the membership service lost"), n.operator.rebuild("", nil), n.healed)
 }
 
 // rollBackService puts all members' folders back to before a change of a chain.
@@ -20,9 +20,9 @@ func (n *nemesis) rollBackService() error {
 	if err != nil {
 		return err
 	}
-	return steps(n.keepCopies(n.members...), n.send(syscall.SIGKILL, chain[0]), n.serving("with one node down"), n.restart(1, chain[0]), n.healed,
+	return steps(n.keepCopies(n.members...), n.send(syscall.SIGKILL, chain[0]), n.operator.serving("with one node down"), n.restart(1, chain[0]), n.healed,
 		n.send(syscall.SIGKILL, n.members...), rollBack(n.members...), n.restart(100, n.members...),
-		n.wait(3000), n.serving("with the membership service rolled back"), n.rebuild("", nil), n.healed)
+		n.wait(3000), n.operator.serving("with the membership service rolled back"), n.operator.rebuild("", nil), n.healed)
 }
 
 // loseServiceInRepair loses the service and the power while chains are leaving f nodes behind.
@@ -32,7 +32,7 @@ func (n *nemesis) loseServiceInRepair() error {
 	behind, late := nodes[:tolerated], nodes[tolerated:][:1+n.random.IntN(tolerated)]
 	return steps(n.healed, n.send(syscall.SIGKILL, behind...), n.wait([]int{500, 5000}[n.random.IntN(2)]),
 		n.send(syscall.SIGKILL, n.everyone()...), wipe(n.members...), n.restart(100, without(n.everyone(), late)...),
-		n.rebuild("--stopped", late), n.wait(3000), n.restart(300, late...), n.healed, n.discardKept)
+		n.operator.rebuild("--stopped", late), n.wait(3000), n.restart(300, late...), n.healed, n.discardKept)
 }
 
 // loseServiceWithOldDisk brings a whole chain back as it once was. Its one member that knew of
@@ -43,9 +43,9 @@ func (n *nemesis) loseServiceWithOldDisk() error {
 		return err
 	}
 	late := without(n.nodes, chain)
-	return steps(n.keepCopies(chain[0]), n.send(syscall.SIGKILL, chain[1:]...), n.serving("with f nodes down"), n.wait(5000),
+	return steps(n.keepCopies(chain[0]), n.send(syscall.SIGKILL, chain[1:]...), n.operator.serving("with f nodes down"), n.wait(5000),
 		n.send(syscall.SIGKILL, n.everyone()...), wipe(n.members...), rollBack(chain[0]), n.restart(100, without(n.everyone(), late)...),
-		n.rebuild("--stopped", late), n.wait(3000), n.restart(300, late...), n.healed, n.discardKept)
+		n.operator.rebuild("--stopped", late), n.wait(3000), n.restart(300, late...), n.healed, n.discardKept)
 }
 
 // loseServiceAndDisks is the loss of hosts that had both members and nodes.
@@ -56,7 +56,7 @@ func (n *nemesis) loseServiceAndDisks() error {
 		down = n.everyone()
 	}
 	return steps(n.healed, n.send(syscall.SIGKILL, down...), wipe(n.members...), wipe(lost...), n.restart(100, without(down, lost)...),
-		n.rebuild("--destroyed", lost), n.serving("after a rebuild without up to f disks"), n.restart(300, lost...), n.healed)
+		n.operator.rebuild("--destroyed", lost), n.operator.serving("after a rebuild without up to f disks"), n.restart(300, lost...), n.healed)
 }
 
 // discardKept follows the manual for a head that failed with writes in flight, and keeps them after a
@@ -64,7 +64,7 @@ func (n *nemesis) loseServiceAndDisks() error {
 func (n *nemesis) discardKept() error {
 	for _, p := range n.nodes {
 		keeps := func(s shardStatus) bool { return slices.Contains(s.KeptBy, p.Name) }
-		if err := n.attend(func(s shardStatus) bool { return !keeps(s) }, keeps, "discard", p.Name)(); err != nil {
+		if err := n.operator.attend(func(s shardStatus) bool { return !keeps(s) }, keeps, "discard", p.Name)(); err != nil {
 			return err
 		}
 	}
@@ -73,18 +73,18 @@ func (n *nemesis) discardKept() error {
 
 // rebuild repeats the command of docs/membership-rebuild.md until the nodes have reported and it
 // is accepted. The flag says what became of the absent ones.
-func (n *nemesis) rebuild(flag string, absent []*process) step {
+func (o *operator) rebuild(flag string, absent []*process) step {
 	command := []string{"rebuild-membership", "--nodes", fmt.Sprint(nodeCount), "--timeout", "3s"}
 	for _, p := range absent {
 		command = append(command, flag, p.Name)
 	}
 	return func() error {
 		for deadline := time.Now().Add(patience); ; time.Sleep(300 * time.Millisecond) {
-			before := n.generation()
-			output, err := n.tool(command...)
+			before := o.generation()
+			output, err := o.tool(command...)
 			// The command also fails if it was accepted, and shards still wait.
-			if err == nil || n.generation() > before && before >= 0 {
-				n.load.logf("%v: %s", command, strings.Join(strings.Fields(string(output)), " "))
+			if err == nil || o.generation() > before && before >= 0 {
+				o.load.logf("%v: %s", command, strings.Join(strings.Fields(string(output)), " "))
 				return nil
 			}
 			if time.Now().After(deadline) {
@@ -95,8 +95,8 @@ func (n *nemesis) rebuild(flag string, absent []*process) step {
 }
 
 // generation counts the rebuilds that the service knows of, by its map's version, or is -1.
-func (n *nemesis) generation() int64 {
-	s, err := n.status()
+func (o *operator) generation() int64 {
+	s, err := o.status()
 	if err != nil {
 		return -1
 	}

@@ -89,7 +89,7 @@ func (r *restorer) restoreToTime(w *worker) step {
 				at, longest = c.Start+w.random.Int64N(c.End-c.Start), c.End-c.Start
 			}
 		}
-		return r.withSpare(archiveSpare, func(spare *cluster) error {
+		return r.operator.withSpare(archiveSpare, func(spare *cluster) error {
 			command := []string{"restore", r.archive, "--at", r.wall(at)}
 			// The archive may have yet to reach the time.
 			if _, err := spare.persist(append(command, "--check-only")...); err != nil {
@@ -105,7 +105,7 @@ func (r *restorer) restoreToTime(w *worker) step {
 
 // withStandby gives use a cluster that follows the archive.
 func (r *restorer) withStandby(use func(standby *cluster, follower *service) error) error {
-	return r.withSpare(archiveSpare, func(standby *cluster) error {
+	return r.operator.withSpare(archiveSpare, func(standby *cluster) error {
 		follower := standby.startService("restore", r.archive, "--follow")
 		_, err := follower.await("and follows the archive")
 		if err == nil {
@@ -152,12 +152,12 @@ func (r *restorer) switchOver() error {
 	return r.withStandby(func(standby *cluster, _ *service) error {
 		// The archive ends at some time after the freeze.
 		r.last = r.around(r.load.now()).from
-		return steps(r.insistOn(freezeCall), func() error { return r.archiver.stop(syscall.SIGTERM) }, func() error {
+		return steps(r.operator.insistOn(freezeCall), func() error { return r.archiver.stop(syscall.SIGTERM) }, func() error {
 			if _, err := standby.toolWithin(3*patience, "promote", r.archive); err != nil {
 				return err
 			}
 			return r.load.inspect(standby, viaStandby, span{r.load.now(), r.load.now()})
-		}, r.demandCeded, r.insistOn(thawCall, "--take-back"))
+		}, r.operator.demandCeded, r.operator.insistOn(thawCall, "--take-back"))
 	})
 }
 
@@ -180,7 +180,7 @@ func (r *restorer) keepCopying(faults context.Context) error {
 		if err != nil {
 			return err
 		}
-		return r.inspectCopy(p, name, viaCopy, r.around(at))
+		return r.operator.inspectCopy(p, name, viaCopy, r.around(at))
 	})
 }
 

@@ -186,7 +186,7 @@ func withOwn(ctx context.Context, o *Options, h *history, c *cluster, random *ra
 		return err
 	}
 	defer l.close()
-	n := &nemesis{cluster: c, ctx: ctx, load: l, random: random}
+	n := newNemesis(ctx, c, l, random)
 	return steps(n.restart(1, c.everyone()...), n.healed, func() error { return use(n) })
 }
 
@@ -226,7 +226,7 @@ func recordOwn(n *nemesis) error {
 		},
 			n.awaitSplit, n.healed, l.probeLarge, l.proveDrafts, l.demandEmptyLedgers, n.endSplits, n.blackout)
 	}
-	return steps(n.checkCommand, force,
+	return steps(n.operator.checkCommand, force,
 		func() error { return record(l, faults) }, n.healed, l.audit, l.auditFeed, n.healed, c.verify, n.checkTrail)
 }
 

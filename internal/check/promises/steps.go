@@ -31,7 +31,7 @@ func (n *nemesis) atStep(point string, fault func(*process) error) error {
 		return err
 	}
 	// A frozen cluster decides no commit. Only reads cross partitions there, and they end with an abort.
-	if n.frozen {
+	if n.operator.frozen {
 		point = strings.NewReplacer("commit", "abort", "done", "abort").Replace(point)
 	}
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
@@ -55,12 +55,12 @@ func (n *nemesis) killStopped(p *process) error { return n.outage(syscall.SIGKIL
 
 // keepStopped lets the node go on only after others have taken its place.
 func (n *nemesis) keepStopped(p *process) error {
-	return steps(n.serving("with a node stopped"), n.wait(1000), n.send(syscall.SIGCONT, p))
+	return steps(n.operator.serving("with a node stopped"), n.wait(1000), n.send(syscall.SIGCONT, p))
 }
 
 func (n *nemesis) cutStopped(p *process) error {
 	side := []*process{p}
-	return steps(n.note("cut off", p), n.during(n.around(side), n.send(syscall.SIGCONT, p), n.serving("with a node cut off"), n.wait(1000)))
+	return steps(n.note("cut off", p), n.during(n.around(side), n.send(syscall.SIGCONT, p), n.operator.serving("with a node cut off"), n.wait(1000)))
 }
 
 func (p *process) setStop(point string) error { return p.setSwitch("StopAt", point) }

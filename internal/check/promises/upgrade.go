@@ -28,7 +28,7 @@ func (n *nemesis) replacePrograms(program string, processes []*process) step {
 				return nil
 			}
 			stop := []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}[n.random.IntN(2)]
-			down := append(n.victims(), n.leader())
+			down := append(n.victims(), n.operator.leader())
 			if err := steps(n.send(stop, p), replace, n.restart(600, p), n.send(syscall.SIGKILL, down...), n.wait(1200), n.restart(200, down...), n.healed); err != nil {
 				return err
 			}
@@ -40,7 +40,7 @@ func (n *nemesis) replacePrograms(program string, processes []*process) step {
 // raiseLevel kills between the pin and the change that puts the level in force.
 // A paused node cannot store the pin, which leaves time for that.
 func (n *nemesis) raiseLevel() error {
-	leader := n.leader()
+	leader := n.operator.leader()
 	down := append(n.victims(), leader)
 	ended := make(chan error, 1)
 	down[0].Pause()
