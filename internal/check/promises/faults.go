@@ -3,7 +3,6 @@ package promises
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -172,26 +171,6 @@ func (n *nemesis) restart(gap int, processes ...*process) step {
 	}
 }
 
-// serving demands that every shard works in the present situation.
-func (o *operator) serving(situation string) step {
-	return func() error {
-		began := time.Now()
-		report := func() error {
-			o.load.logf("serving after %v %s", time.Since(began).Round(time.Millisecond), situation)
-			return nil
-		}
-		demands := []step{o.load.probe, report, o.load.probeLarge, o.load.probeProgress}
-		if o.frozen {
-			demands = []step{o.load.probeFrozen, report}
-		}
-		if err := steps(demands...); err != nil {
-			text, _ := o.tool("status") // an error's text is as good
-			return fmt.Errorf("a shard stayed unavailable %s: %w\n%s", situation, err, text)
-		}
-		return nil
-	}
-}
-
 func (n *nemesis) outage(signal syscall.Signal, down ...*process) error {
 	return steps(n.send(signal, down...), n.wait(2000), n.restart(300, down...))
 }
@@ -226,19 +205,6 @@ func (n *nemesis) longAbsence() error {
 	down := n.choose(n.nodes, tolerated)
 	return steps(n.healed, n.send(syscall.SIGKILL, down...), n.operator.serving("with f nodes down"),
 		func() error { time.Sleep(4 * time.Second); return nil }, n.restart(300, down...))
-}
-
-// leader returns the membership leader, or any member if there is none.
-func (o *operator) leader() *process {
-	leader := o.members[0]
-	if s, err := o.status(); err == nil {
-		for _, p := range o.members {
-			if slices.ContainsFunc(s.Membership, func(m processStatus) bool { return m.Leader && m.Name == p.Name }) {
-				leader = p
-			}
-		}
-	}
-	return leader
 }
 
 // loseLeader takes the membership leader away just as it has a repair to make.
@@ -346,25 +312,6 @@ func (n *nemesis) destroyInBlackout() error {
 		n.operator.serving("after a blackout, with f disks declared destroyed"), n.restart(300, lost...), n.healed)
 }
 
-// order repeats an operator's command for each node until the cluster is ready to take it.
-func (o *operator) order(verb string, nodes ...*process) step {
-	return func() error {
-		for _, p := range nodes {
-			for deadline := time.Now().Add(patience); ; time.Sleep(200 * time.Millisecond) {
-				_, err := o.tool(verb, p.Name)
-				if err == nil {
-					break
-				}
-				if time.Now().After(deadline) {
-					return err
-				}
-			}
-			o.load.logf("%s: %v", verb, p)
-		}
-		return nil
-	}
-}
-
 func wipe(lost ...*process) step {
 	return func() error {
 		for _, p := range lost {
@@ -395,40 +342,6 @@ func (n *nemesis) blackoutWithAbsence() error {
 		func(s shardStatus) bool { return slices.Contains(s.KeptBy, away) }, "discard", away)
 	return steps(n.healed, n.send(syscall.SIGKILL, n.everyone()...), n.restart(100, slices.Concat(n.members, nodes[1:])...),
 		n.operator.awaitDown(nodes[0]), goOn, n.operator.serving("after a blackout, with one node away"), n.wait(1000), n.restart(1, nodes[0]), discard, n.healed)
-}
-
-// awaitDown waits until the service has missed p. A new leader at first reports the chains as they were.
-func (o *operator) awaitDown(p *process) step {
-	return func() error {
-		return o.awaitStatus(p.Name+" is down", func(s status) bool {
-			return slices.ContainsFunc(s.Nodes, func(l processStatus) bool { return l.Name == p.Name && l.State == "down" })
-		})
-	}
-}
-
-// awaitStatus waits for a current status for which holds is true.
-func (o *operator) awaitStatus(what string, holds func(status) bool) error {
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
-		if s, err := o.status(); err == nil && s.Current && holds(s) {
-			return nil
-		}
-	}
-	text, _ := o.tool("status") // an error's text is as good
-	return fmt.Errorf("waited %v until %s:\n%s", patience, what, text)
-}
-
-// attend runs a command whenever a shard's status calls for it, until all shards are done.
-func (o *operator) attend(done, callsForIt func(shardStatus) bool, command ...string) step {
-	return func() error {
-		return o.awaitStatus(fmt.Sprint("the shards settle with ", command), func(s status) bool {
-			if slices.ContainsFunc(s.Shards, callsForIt) {
-				_, err := o.tool(command...)
-				o.load.logf("%v: %v", command, err)
-				return false
-			}
-			return !slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return !done(s) })
-		})
-	}
 }
 
 // blackoutWithLateNode brings f members of a chain back from old folders, well before the one that has the newest writes.
@@ -467,24 +380,6 @@ func (n *nemesis) leaveOneRack() error {
 		return steps(append(begin, n.restart(1, down[0]), n.operator.serving("with one node of a second rack"), n.restart(300, down[1:]...))...)
 	}
 	return steps(append(begin, n.send(syscall.SIGKILL, lone...), wipe(lone...), n.restart(300, n.nodes...), n.healed)...)
-}
-
-// noWrites demands that no new write gets an outcome for some seconds.
-func (o *operator) noWrites(situation string) step {
-	return func() error {
-		since, tried := o.load.now(), 0
-		time.Sleep(3 * time.Second)
-		for _, c := range slices.Concat(o.load.all(), o.load.allSpanning()) {
-			if c.Start <= since || !c.hasID() {
-				continue
-			}
-			if tried++; c.final() && !c.Reply.Replay {
-				return fmt.Errorf("a write was acknowledged %s: %v", situation, c)
-			}
-		}
-		o.load.logf("none of %d writes was acknowledged %s", tried, situation)
-		return nil
-	}
 }
 
 // prepare lets the processes' folders move on from old ones, and ends with whole chains.

@@ -169,3 +169,107 @@ type operator struct {
 	// frozen says that the cluster must turn writes away.
 	frozen bool
 }
+
+// serving demands that every shard works in the present situation.
+func (o *operator) serving(situation string) step {
+	return func() error {
+		began := time.Now()
+		report := func() error {
+			o.load.logf("serving after %v %s", time.Since(began).Round(time.Millisecond), situation)
+			return nil
+		}
+		demands := []step{o.load.probe, report, o.load.probeLarge, o.load.probeProgress}
+		if o.frozen {
+			demands = []step{o.load.probeFrozen, report}
+		}
+		if err := steps(demands...); err != nil {
+			text, _ := o.tool("status") // an error's text is as good
+			return fmt.Errorf("a shard stayed unavailable %s: %w\n%s", situation, err, text)
+		}
+		return nil
+	}
+}
+
+// leader returns the membership leader, or any member if there is none.
+func (o *operator) leader() *process {
+	leader := o.members[0]
+	if s, err := o.status(); err == nil {
+		for _, p := range o.members {
+			if slices.ContainsFunc(s.Membership, func(m processStatus) bool { return m.Leader && m.Name == p.Name }) {
+				leader = p
+			}
+		}
+	}
+	return leader
+}
+
+// order repeats an operator's command for each node until the cluster is ready to take it.
+func (o *operator) order(verb string, nodes ...*process) step {
+	return func() error {
+		for _, p := range nodes {
+			for deadline := time.Now().Add(patience); ; time.Sleep(200 * time.Millisecond) {
+				_, err := o.tool(verb, p.Name)
+				if err == nil {
+					break
+				}
+				if time.Now().After(deadline) {
+					return err
+				}
+			}
+			o.load.logf("%s: %v", verb, p)
+		}
+		return nil
+	}
+}
+
+// awaitDown waits until the service has missed p. A new leader at first reports the chains as they were.
+func (o *operator) awaitDown(p *process) step {
+	return func() error {
+		return o.awaitStatus(p.Name+" is down", func(s status) bool {
+			return slices.ContainsFunc(s.Nodes, func(l processStatus) bool { return l.Name == p.Name && l.State == "down" })
+		})
+	}
+}
+
+// awaitStatus waits for a current status for which holds is true.
+func (o *operator) awaitStatus(what string, holds func(status) bool) error {
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		if s, err := o.status(); err == nil && s.Current && holds(s) {
+			return nil
+		}
+	}
+	text, _ := o.tool("status") // an error's text is as good
+	return fmt.Errorf("waited %v until %s:\n%s", patience, what, text)
+}
+
+// attend runs a command whenever a shard's status calls for it, until all shards are done.
+func (o *operator) attend(done, callsForIt func(shardStatus) bool, command ...string) step {
+	return func() error {
+		return o.awaitStatus(fmt.Sprint("the shards settle with ", command), func(s status) bool {
+			if slices.ContainsFunc(s.Shards, callsForIt) {
+				_, err := o.tool(command...)
+				o.load.logf("%v: %v", command, err)
+				return false
+			}
+			return !slices.ContainsFunc(s.Shards, func(s shardStatus) bool { return !done(s) })
+		})
+	}
+}
+
+// noWrites demands that no new write gets an outcome for some seconds.
+func (o *operator) noWrites(situation string) step {
+	return func() error {
+		since, tried := o.load.now(), 0
+		time.Sleep(3 * time.Second)
+		for _, c := range slices.Concat(o.load.all(), o.load.allSpanning()) {
+			if c.Start <= since || !c.hasID() {
+				continue
+			}
+			if tried++; c.final() && !c.Reply.Replay {
+				return fmt.Errorf("a write was acknowledged %s: %v", situation, c)
+			}
+		}
+		o.load.logf("none of %d writes was acknowledged %s", tried, situation)
+		return nil
+	}
+}
