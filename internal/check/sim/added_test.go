@@ -18,7 +18,7 @@ func movingSettings(nodes, replicas, shards int) settings {
 func (s script) addShard() *shard {
 	s.write()
 	s.added++
-	s.addShards()
+	s.moves.addShards()
 	s.await("the added shard", func() bool { return len(s.shards) > 1 && len(s.shards[1].config.Members) > 0 })
 	return s.shards[1]
 }
@@ -33,11 +33,11 @@ func TestTheServiceIsLostAtEachStepOfAddingAShard(t *testing.T) {
 					if s.runFor(after); powerCut {
 						s.loseEverything(false, s.nodes...)
 					} else {
-						s.loseState(false)
+						s.disaster.loseState(false)
 					}
-					s.operate()
+					s.disaster.operate()
 					s.settle()
-					s.auditReplicas()
+					s.auditor.auditReplicas()
 				})
 			})
 		}
@@ -60,7 +60,7 @@ func TestAnAddedShardThatNeverOpenedIsRecoveredTwiceWithNoWord(t *testing.T) {
 		loseHead()
 		s.require(len(added.everOpened) == 0, "the added shard has opened")
 		for _, n := range s.nodes {
-			s.outage(n, true, tick)
+			s.nemesis.outage(n, true, tick)
 		}
 		s.settle()
 	})
@@ -78,9 +78,9 @@ func TestADeadNodeIsDownAlthoughItsJoinersHaveRestarted(t *testing.T) {
 		}
 		s.await("a chain of one full member", func() bool { return len(s.config.FullMembers()) == 1 })
 		dead := s.members()[0]
-		s.failService(nil, tick)
+		s.nemesis.failService(nil, tick)
 		for _, n := range s.members()[1:] {
-			s.outage(n, true, tick)
+			s.nemesis.outage(n, true, tick)
 		}
 		s.stop(dead, true)
 		s.await("the node's being down", func() bool { return s.service.wholeMap().Nodes[dead.name].State == cluster.NodeDown })

@@ -11,33 +11,33 @@ import (
 
 // scarLogs has a chain's first members log writes that the next one never gets. The power fails, and a bad
 // block takes one of those from each of their logs. The other nodes stay dark for a while, among the usual faults.
-func (w *world) scarLogs() {
-	s := pick(w.random, w.shards...)
+func (ns *nemesis) scarLogs() {
+	s := pick(ns.random, ns.shards...)
 	members := s.config.Members
-	if len(members) < 2 || w.stateLost || w.unsettled() != nil {
+	if len(members) < 2 || ns.disaster.stateLost || ns.unsettled() != nil {
 		return
 	}
-	w.logf("fault: power cut that scars logs among their last writes")
-	ahead := members[:1+w.random.IntN(len(members)-1)]
-	gap := 2*w.hop + w.sync + 2*w.seek
-	w.cut(link{w.byName[ahead[len(ahead)-1].Node], w.byName[members[len(ahead)].Node]}, tick+4*gap)
+	ns.logf("fault: power cut that scars logs among their last writes")
+	ahead := members[:1+ns.random.IntN(len(members)-1)]
+	gap := 2*ns.hop + ns.sync + 2*ns.seek
+	ns.network.cut(link{ns.byName[ahead[len(ahead)-1].Node], ns.byName[members[len(ahead)].Node]}, tick+4*gap)
 	for range 4 {
-		w.sendWrite(s, w.byName[members[0].Node], s.newRequest())
-		w.runFor(gap)
+		ns.application.sendWrite(s, ns.byName[members[0].Node], s.newRequest())
+		ns.runFor(gap)
 	}
-	w.powerCut(slices.DeleteFunc(w.running(), func(n *node) bool { return s.config.Index(n.latest.peer) >= 0 }), tick)
+	ns.powerCut(slices.DeleteFunc(ns.running(), func(n *node) bool { return s.config.Index(n.latest.peer) >= 0 }), tick)
 	for _, m := range ahead {
-		n := w.byName[m.Node]
-		d, hole := n.disk.clone(), int(s.committed())+pick(w.random, 1, 1, 1, 2)
+		n := ns.byName[m.Node]
+		d, hole := n.disk.clone(), int(s.committed())+pick(ns.random, 1, 1, 1, 2)
 		if c := d.copyOf(s); c != nil && hole < len(c.log) {
 			d.runs, c.log[hole] = nil, cluster.Entry{}
-			w.swapDisk(n, d, tick)
+			ns.swapDisk(n, d, tick)
 		}
 	}
-	w.faultTime /= 4
-	w.startClients()
-	w.injectFaults()
-	w.settle()
+	ns.faultTime /= 4
+	ns.application.startClients()
+	ns.injectFaults()
+	ns.settle()
 }
 
 // asideEntry is in a file that outlasts its shard's copy.
@@ -57,7 +57,7 @@ func (f folders) SetAside(id cluster.ShardID, name string, entries iter.Seq2[clu
 		file = append(file, asideEntry{s, e.Position})
 	}
 	f.useFolder()
-	if f.faulty && f.chance(0.2) {
+	if f.nemesis.active && f.chance(0.2) {
 		return errors.New("the file cannot be written")
 	}
 	named, _ := cluster.ParseAsideFile(name)

@@ -25,8 +25,8 @@ func (s script) scar(acknowledged bool) (scarred []*node, left []cluster.Positio
 	}
 	s.runFor(20 * ms)
 	s.require((s.committed() == end+3) == acknowledged, "the writes are not as far as the script needs")
-	s.tap, s.history = nil, s.history[:end]
-	s.powerCut(nil, tick)
+	s.network.tap, s.history = nil, s.history[:end]
+	s.nemesis.powerCut(nil, tick)
 	tail.disk = image
 	for _, n := range scarred {
 		stored := n.disk.copyOf(s.shard)
@@ -46,8 +46,8 @@ func TestWritesBehindAHoleAreSetAsideIfTheChainNeedsTheirNode(t *testing.T) {
 					s.runFor(10 * time.Second)
 					s.write()
 					s.require(s.explain().Whole, "the chain is not whole")
-					s.depose()
-					s.elect()
+					s.service.depose()
+					s.service.elect()
 					s.runFor(5 * time.Second)
 					for _, n := range scarred {
 						s.require(slices.Equal(n.disk.aside, []asideEntry{{s.shard, left[0]}, {s.shard, left[1]}}), "the writes are not in a file")

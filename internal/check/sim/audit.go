@@ -92,8 +92,8 @@ func equalValues(a, b wire.Value) bool {
 }
 
 // auditReplicas audits every sound database that is open.
-func (w *world) auditReplicas() {
-	for _, n := range w.running() {
+func (au *auditor) auditReplicas() {
+	for _, n := range au.running() {
 		for _, r := range n.latest.replicas {
 			// A process that has had no map yet does not know what its shards own.
 			if r.hasSoundDatabase() && r.db.Outline().Owners.Founders > 0 {

@@ -10,29 +10,29 @@ import (
 )
 
 // freeze makes some of an operator's freezes final, as a promotion does. The service tells the other shards.
-func (w *world) freeze(s *shard, to *node) {
+func (op *operator) freeze(s *shard, to *node) {
 	in := s.newest()
 	if in.level < release.Level3 || in.switches%4 != 0 {
-		w.sendSwitch(s, to, record.Freeze)
+		op.sendSwitch(s, to, record.Freeze)
 		return
 	}
 	// Names recur among the shards, as when an archiver repeats a promotion that has been taken back.
 	promotion := cluster.Promotion(fmt.Sprint("heir/", in.switches))
-	w.sendRecord(s, to, &record.Switch{Kind: record.NoteCessions, After: in.switches, Cessions: cluster.Cessions{{To: promotion}}})
+	op.sendRecord(s, to, &record.Switch{Kind: record.NoteCessions, After: in.switches, Cessions: cluster.Cessions{{To: promotion}}})
 }
 
 // takeBack tries a plain thaw half of the time, which must change nothing but the count.
-func (w *world) takeBack(s *shard) {
+func (op *operator) takeBack(s *shard) {
 	in, head := s.newest(), s.heads[len(s.heads)-1]
-	if w.faulty && in.switches%2 == 0 {
-		w.sendSwitch(s, head, record.Thaw)
+	if op.nemesis.active && in.switches%2 == 0 {
+		op.sendSwitch(s, head, record.Thaw)
 		return
 	}
 	step := &record.Switch{Kind: record.NoteCessions, After: in.switches}
 	for promotion := range in.promotions {
 		step.Cessions = step.Cessions.Join(cluster.Cessions{{To: promotion, TakenBack: true}})
 	}
-	w.sendRecord(s, head, step)
+	op.sendRecord(s, head, step)
 }
 
 func (d *database) followSwitch(in *modelState, step *record.Switch) {

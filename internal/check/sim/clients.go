@@ -85,7 +85,7 @@ func (r *replica) takeAnswer(a *attempt, reply []byte) {
 		r.counts[HeldReads]++
 		queued := *a.request
 		queued.Queued = true
-		r.send(r.shard, r.shard.heads[len(r.shard.heads)-1], 0, &queued)
+		r.application.send(r.shard, r.shard.heads[len(r.shard.heads)-1], 0, &queued)
 	case o.Status == wire.Retryable:
 		r.counts[CallsTurnedAway]++
 	case a.id == 0:
@@ -120,65 +120,74 @@ func (r *replica) attemptOf(call *store.Call) *attempt {
 	return a
 }
 
-// startClients makes calls for as long as faults are injected. They go to any
-// node that has the shard, as from clients with maps of any age.
-func (w *world) startClients() {
-	// A large cluster gets more calls, though fewer for each shard.
-	gap := w.callGap / time.Duration(1+len(w.shards)/10)
-	var loop func()
-	loop = func() {
-		s := pick(w.random, w.shards...)
-		for range pick(w.random, 1, 1, 2, 5) {
-			w.call(s)
-		}
-		if w.faulty {
-			w.after(w.upTo(2*gap), loop)
-		}
-	}
-	w.after(gap, loop)
+// application draws the clients' calls, and sends them.
+type application struct {
+	*world
+	// reused has the names that it uses again and again.
+	reused []reusedName
 }
 
-func (w *world) call(s *shard) {
+// startClients makes calls for as long as faults are injected. They go to any
+// node that has the shard, as from clients with maps of any age.
+func (app *application) startClients() {
+	// A large cluster gets more calls, though fewer for each shard.
+	gap := app.callGap / time.Duration(1+len(app.shards)/10)
+	var loop func()
+	loop = func() {
+		s := pick(app.random, app.shards...)
+		for range pick(app.random, 1, 1, 2, 5) {
+			app.call(s)
+		}
+		if app.nemesis.active {
+			app.after(app.upTo(2*gap), loop)
+		}
+	}
+	app.after(gap, loop)
+}
+
+func (app *application) call(s *shard) {
 	if len(s.heads) == 0 {
 		return
 	}
-	head := s.heads[len(s.heads)-1-pick(w.random, 0, 0, w.random.IntN(min(len(s.heads), 3)))]
-	if w.consuming {
-		w.consume(s, head)
+	head := s.heads[len(s.heads)-1-pick(app.random, 0, 0, app.random.IntN(min(len(s.heads), 3)))]
+	if app.consuming {
+		app.consume(s, head)
 	}
 	switch {
-	case w.chance(0.2) && w.thaw(s):
-	case w.chance(w.commanding):
-		w.sendCommand(s, head)
-	case w.chance(w.spanning / 10):
-		w.sendBids(s, head)
-	case w.spanning > 0 && w.chance(w.spanning/10):
-		w.sendPayment(s, head)
-	case w.chance(w.spanning / 5):
-		read := w.drawRead(s)
-		w.drawSpanningRead(read)
-		w.send(s, head, 0, read)
-	case w.chance(0.35):
-		w.send(s, pick(w.random, s.readers...), 0, w.drawRead(s))
-	case w.chance(0.3) && len(s.requests) > 0:
+	case app.chance(0.2) && app.operator.thaw(s):
+	case app.chance(app.commanding):
+		app.operator.sendCommand(s, head)
+	case app.chance(app.spanning / 10):
+		app.sendBids(s, head)
+	case app.spanning > 0 && app.chance(app.spanning/10):
+		app.sendPayment(s, head)
+	case app.chance(app.spanning / 5):
+		read := app.drawRead(s)
+		app.drawSpanningRead(read)
+		app.send(s, head, 0, read)
+	case app.chance(0.35):
+		app.send(s, pick(app.random, s.readers...), 0, app.drawRead(s))
+	case app.chance(0.3) && len(s.requests) > 0:
 		made := len(s.requests)
-		id := requestID(made - w.random.IntN(min(pick(w.random, 1, 8, 8, made), made)))
-		if owner := w.shardOf(s.request(id).Partition); owner != s && len(owner.heads) > 0 && w.chance(0.9) {
+		id := requestID(made - app.random.IntN(min(pick(app.random, 1, 8, 8, made), made)))
+		if owner := app.shardOf(s.request(id).Partition); owner != s && len(owner.heads) > 0 && app.chance(0.9) {
 			s, head = owner, owner.heads[len(owner.heads)-1]
 		}
-		w.send(s, head, id, w.drawRepeat(s, id))
+		app.send(s, head, id, app.drawRepeat(s, id))
 	default:
-		w.sendWrite(s, head, w.drawRequest(s))
+		app.sendWrite(s, head, app.drawRequest(s))
 	}
 }
 
-func (w *world) sendRead(s *shard, to *node) { w.sendWrite(s, to, 0) }
+func (app *application) sendRead(s *shard, to *node) { app.sendWrite(s, to, 0) }
 
-func (w *world) sendWrite(s *shard, to *node, id requestID) { w.send(s, to, id, s.request(id)) }
+func (app *application) sendWrite(s *shard, to *node, id requestID) {
+	app.send(s, to, id, s.request(id))
+}
 
-func (w *world) send(s *shard, to *node, id requestID, request *wire.Request) {
+func (app *application) send(s *shard, to *node, id requestID, request *wire.Request) {
 	p := to.latest
-	p.after(w.upTo(2*w.hop), func() {
+	p.after(app.upTo(2*app.hop), func() {
 		if p.set != nil {
 			p.placeFor(s.id).submitAs(id, request)
 		}
@@ -193,7 +202,7 @@ func (r *replica) submitAs(id requestID, request *wire.Request) *attempt {
 	}
 	tag, patience := wire.Tag(len(r.attempts)), forever
 	r.attempts, r.unanswered = append(r.attempts, a), r.unanswered+1
-	if r.faulty && r.chance(0.1) {
+	if r.nemesis.active && r.chance(0.1) {
 		patience = r.upTo(4 * r.sync)
 	}
 	frame, in := buffer.New(len(a.encoded) + 32)

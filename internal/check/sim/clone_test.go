@@ -21,8 +21,8 @@ func TestClonesOfAllMembersTakeNoNameThroughChangesOfLeader(t *testing.T) {
 			s.runFor(time.Second)
 			s.require(s.config.Epoch == epoch, "a clone has changed the chain")
 			s.write()
-			s.depose()
-			s.elect()
+			s.service.depose()
+			s.service.elect()
 		}
 		for _, clone := range clones {
 			s.stop(clone, true)
@@ -34,12 +34,12 @@ func TestAnOriginalThatWakesGetsItsNameBack(t *testing.T) {
 	play(t, 3, 3, func(s script) {
 		n := s.members()[0]
 		original := n.latest.peer
-		s.faulty = true
-		s.cloneNode(n, 3*time.Second)
+		s.nemesis.active = true
+		s.nemesis.cloneNode(n, 3*time.Second)
 		s.write()
 		s.await("the clone in the chain", func() bool { return n.latest.peer != original && s.config.Index(n.latest.peer) >= 0 })
 		s.write()
 		s.await("the original in the chain", func() bool { return s.config.Index(original) >= 0 })
-		s.faulty = false
+		s.nemesis.active = false
 	})
 }

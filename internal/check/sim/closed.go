@@ -47,7 +47,7 @@ func (p *process) checkLocks(s *shard, in *modelState, told *record.Locks) {
 func (d *database) followLockStep(x *execution, step *record.LockStep, now *store.Now, payload []byte) {
 	entry, err := record.Describe(payload)
 	d.mustSucceed(err)
-	name, sent := string(step.Partition), d.lockSteps[step]
+	name, sent := string(step.Partition), d.operator.lockSteps[step]
 	door, before := x.after.doors[name], x.after.version
 	for _, r := range entry.Records {
 		x.takeVersion(r.Version, now)

@@ -13,10 +13,16 @@ import (
 
 // These are the calls that reach a head from operators and other parts of the server, and not from clients.
 
+// operator gives the commands that a person would.
+type operator struct {
+	*world
+	lockSteps map[*record.LockStep]lockStep
+}
+
 // command runs as a job of the node, like a handler of its server.
-func (w *world) command(to *node, run func(p *process)) {
+func (op *operator) command(to *node, run func(p *process)) {
 	p := to.latest
-	p.after(w.upTo(2*w.hop), func() {
+	p.after(op.upTo(2*op.hop), func() {
 		if p.set != nil {
 			scheduler{p}.Go(func() { run(p) })
 		}
@@ -24,11 +30,11 @@ func (w *world) command(to *node, run func(p *process)) {
 }
 
 // post sends a shard's head a command that may be lost, or come late or twice, and so be overtaken by later ones.
-func (w *world) post(s *shard, run func(p *process)) {
-	for range pick(w.random, 1, 1, 1, 1, 2, pick(w.random, 0, 1, 3)) {
-		w.after(w.upTo(pick(w.random, 0, 0, 0, 0, 10*w.hop, pick(w.random, tick, w.faultLength))), func() {
-			if w.faulty && len(s.heads) > 0 {
-				w.command(w.drawHead(s), run)
+func (op *operator) post(s *shard, run func(p *process)) {
+	for range pick(op.random, 1, 1, 1, 1, 2, pick(op.random, 0, 1, 3)) {
+		op.after(op.upTo(pick(op.random, 0, 0, 0, 0, 10*op.hop, pick(op.random, tick, op.faultLength))), func() {
+			if op.nemesis.active && len(s.heads) > 0 {
+				op.command(op.drawHead(s), run)
 			}
 		})
 	}
@@ -40,8 +46,8 @@ func (w *world) drawHead(s *shard) *node {
 }
 
 // sendRecord has a head commit a record. The sender does not try again.
-func (w *world) sendRecord(s *shard, to *node, rec record.Record) {
-	w.command(to, func(p *process) {
+func (op *operator) sendRecord(s *shard, to *node, rec record.Record) {
+	op.command(to, func(p *process) {
 		after, err := p.set.Commit(context.Background(), s.id, rec)
 		if p.logf("%v commits a %T of shard %d at %v (%v)", p.peer, rec, s.id, after.At, err); err != nil {
 			return
@@ -52,33 +58,33 @@ func (w *world) sendRecord(s *shard, to *node, rec record.Record) {
 	})
 }
 
-func (w *world) sendCommand(s *shard, to *node) {
-	switch w.random.IntN(6) {
+func (op *operator) sendCommand(s *shard, to *node) {
+	switch op.random.IntN(6) {
 	case 0:
-		w.freeze(s, to)
-		w.after(w.upTo(2*tick), func() { w.thaw(s) })
+		op.freeze(s, to)
+		op.after(op.upTo(2*tick), func() { op.thaw(s) })
 	case 1:
-		w.sendRecord(s, to, new(record.ComputeChecksum))
+		op.sendRecord(s, to, new(record.ComputeChecksum))
 	case 2:
-		w.command(to, func(p *process) { p.backUp(s) })
+		op.command(to, func(p *process) { p.backUp(s) })
 	case 3:
-		w.sendRecord(s, to, pick[record.Record](w.random, nil, &record.KeepCut{Name: strings.Repeat("A", 26)}))
+		op.sendRecord(s, to, pick[record.Record](op.random, nil, &record.KeepCut{Name: strings.Repeat("A", 26)}))
 	default:
-		letter := txn.Write{Key: numbered("mail/", w.random.IntN(letters)), Value: pick(w.random, wire.Value{}, wire.Value{Kind: wire.Bytes, Bytes: w.drawValue()})}
-		w.sendRecord(s, to, &record.Effects{Partition: w.drawPartition(s), Writes: []txn.Write{letter}})
+		letter := txn.Write{Key: numbered("mail/", op.random.IntN(letters)), Value: pick(op.random, wire.Value{}, wire.Value{Kind: wire.Bytes, Bytes: op.application.drawValue()})}
+		op.sendRecord(s, to, &record.Effects{Partition: op.application.drawPartition(s), Writes: []txn.Write{letter}})
 	}
 }
 
-func (w *world) sendSwitch(s *shard, to *node, kind record.SwitchKind) {
-	w.sendRecord(s, to, &record.Switch{Kind: kind, After: s.newest().switches})
+func (op *operator) sendSwitch(s *shard, to *node, kind record.SwitchKind) {
+	op.sendRecord(s, to, &record.Switch{Kind: kind, After: s.newest().switches})
 }
 
 // thaw ends a freeze, if there is one, and reports whether there was.
-func (w *world) thaw(s *shard) bool {
+func (op *operator) thaw(s *shard) bool {
 	if s.newest().ceded {
-		w.takeBack(s)
+		op.takeBack(s)
 	} else if s.newest().frozen {
-		w.sendSwitch(s, s.heads[len(s.heads)-1], record.Thaw)
+		op.sendSwitch(s, s.heads[len(s.heads)-1], record.Thaw)
 	}
 	return s.newest().frozen
 }

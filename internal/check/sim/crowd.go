@@ -38,7 +38,14 @@ type claim struct {
 	refused bool
 }
 
-func (w *world) sizeOn(n *node, s *shard) int64 { return w.sizes[s.id] * (100 + n.bloat) / 100 }
+// crowd runs the cluster on uneven and full disks.
+type crowd struct {
+	*world
+	// sizes has the bytes of each shard while the disks are crowded, and is nil otherwise.
+	sizes []int64
+}
+
+func (cr *crowd) sizeOn(n *node, s *shard) int64 { return cr.sizes[s.id] * (100 + n.bloat) / 100 }
 
 // measure judges the node's copies by the servers' own rule.
 func (p *process) measure() *cluster.Disk {
@@ -46,7 +53,7 @@ func (p *process) measure() *cluster.Disk {
 	d := &cluster.Disk{Size: cmp.Or(n.capacity, plenty), Margin: diskMargin, Slack: diskSlack, MergeLimit: 5 * copySize, Shards: map[cluster.ShardID]int64{}}
 	for _, r := range p.replicas {
 		if r.applied.Seq > 0 || r.snapshotJob != 0 && r.snapshotJob == r.claimedFor {
-			d.Shards[r.shard.id] = p.sizeOn(n, r.shard)
+			d.Shards[r.shard.id] = p.crowd.sizeOn(n, r.shard)
 		}
 	}
 	d.Free = d.Size - d.Copies().Total
@@ -54,7 +61,7 @@ func (p *process) measure() *cluster.Disk {
 	d.Balance(d.Free, n.state)
 	n.state = d.State
 	for _, r := range p.replicas {
-		if r.refused = r.refusal.covers(p.now) || r.refused && d.KeepsRefusing(p.sizeOn(n, r.shard)); r.refused {
+		if r.refused = r.refusal.covers(p.now) || r.refused && d.KeepsRefusing(p.crowd.sizeOn(n, r.shard)); r.refused {
 			d.Refused = append(d.Refused, r.shard.id)
 		}
 	}
@@ -63,10 +70,10 @@ func (p *process) measure() *cluster.Disk {
 }
 
 func (r *replica) claimRoom(job int) error {
-	if r.sizes == nil {
+	if r.crowd.sizes == nil {
 		return nil
 	}
-	if !r.measure().Takes(r.sizeOn(r.node, r.shard)) {
+	if !r.measure().Takes(r.crowd.sizeOn(r.node, r.shard)) {
 		r.counts[RefusedCopies]++
 		r.refusal = r.refusal.extended(r.now, refusalLasts)
 		return errNoRoom
@@ -77,34 +84,34 @@ func (r *replica) claimRoom(job int) error {
 
 // crowdDisks gives a settled cluster shards and disks of uneven sizes, and then changes it as operators do.
 // After each change the cluster must come to rest, and say why if it stops short. With room again it must become whole.
-func (w *world) crowdDisks() {
-	w.logf("the disks become crowded")
-	for range w.shards {
-		w.sizes = append(w.sizes, pick[int64](w.random, 10, copySize, copySize, 3*copySize, 8*copySize))
+func (cr *crowd) crowdDisks() {
+	cr.logf("the disks become crowded")
+	for range cr.shards {
+		cr.sizes = append(cr.sizes, pick[int64](cr.random, 10, copySize, copySize, 3*copySize, 8*copySize))
 	}
-	for _, n := range w.running() {
-		w.drawVolume(n)
+	for _, n := range cr.running() {
+		cr.drawVolume(n)
 	}
-	w.comeToRest()
-	for range 1 + w.random.IntN(3) {
-		pick(w.random, w.addSmallNode, w.addSmallNode, w.drainForGood, w.drainForGood, w.loseForGood, w.growShard, w.resizeDisk)()
-		if w.chance(0.5) {
-			w.comeToRest()
+	cr.comeToRest()
+	for range 1 + cr.random.IntN(3) {
+		pick(cr.random, cr.addSmallNode, cr.addSmallNode, cr.drainForGood, cr.drainForGood, cr.loseForGood, cr.growShard, cr.resizeDisk)()
+		if cr.chance(0.5) {
+			cr.comeToRest()
 		} else {
-			w.runFor(w.upTo(2 * w.copy))
+			cr.runFor(cr.upTo(2 * cr.copy))
 		}
 	}
-	w.comeToRest()
+	cr.comeToRest()
 
-	w.logf("the disks have room again")
-	for _, n := range w.running() {
+	cr.logf("the disks have room again")
+	for _, n := range cr.running() {
 		n.capacity = 0
 	}
-	w.comeToRest()
-	for _, n := range w.running() {
-		w.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Undrain(n.name) })
+	cr.comeToRest()
+	for _, n := range cr.running() {
+		cr.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Undrain(n.name) })
 	}
-	w.settle()
+	cr.settle()
 }
 
 func (w *world) running() []*node {
@@ -112,33 +119,33 @@ func (w *world) running() []*node {
 }
 
 // drawVolume mostly leaves a disk near one of the edges: too little for a copy, for its merge, or for the margin.
-func (w *world) drawVolume(n *node) {
+func (cr *crowd) drawVolume(n *node) {
 	if len(n.disk.copies) == 0 {
-		n.bloat = pick[int64](w.random, 0, 0, 5, 60)
+		n.bloat = pick[int64](cr.random, 0, 0, 5, 60)
 	}
 	n.capacity = 0
 	d := n.latest.measure()
-	room := w.random.Int64N(3*pick(w.random, w.sizes...) + diskMargin)
-	n.capacity = d.Size - d.Room + pick(w.random, 0, room, room, room, 20*copySize)
-	w.logf("%s has a disk of %d, and copies that are larger by %d%%", n.name, n.capacity, n.bloat)
+	room := cr.random.Int64N(3*pick(cr.random, cr.sizes...) + diskMargin)
+	n.capacity = d.Size - d.Room + pick(cr.random, 0, room, room, room, 20*copySize)
+	cr.logf("%s has a disk of %d, and copies that are larger by %d%%", n.name, n.capacity, n.bloat)
 }
 
-func (w *world) addSmallNode() {
-	n := w.addNode()
-	w.start(n)
-	w.drawVolume(n)
+func (cr *crowd) addSmallNode() {
+	n := cr.addNode()
+	cr.start(n)
+	cr.drawVolume(n)
 }
 
-func (w *world) resizeDisk() { w.drawVolume(pick(w.random, w.running()...)) }
+func (cr *crowd) resizeDisk() { cr.drawVolume(pick(cr.random, cr.running()...)) }
 
-func (w *world) growShard() { w.sizes[w.random.IntN(len(w.sizes))] += w.random.Int64N(copySize) }
+func (cr *crowd) growShard() { cr.sizes[cr.random.IntN(len(cr.sizes))] += cr.random.Int64N(copySize) }
 
-func (w *world) drainForGood() {
-	w.addSmallNode()
-	w.runFor(w.upTo(time.Second))
-	n := pick(w.random, w.running()...)
-	w.logf("the operator drains %s", n.name)
-	w.order(func(p *plan.Planner) (*state.Change, error) {
+func (cr *crowd) drainForGood() {
+	cr.addSmallNode()
+	cr.runFor(cr.upTo(time.Second))
+	n := pick(cr.random, cr.running()...)
+	cr.logf("the operator drains %s", n.name)
+	cr.service.order(func(p *plan.Planner) (*state.Change, error) {
 		// An operator whose drain is refused does without it.
 		change, _ := p.Commands.Drain(n.name)
 		return change, nil
@@ -146,20 +153,20 @@ func (w *world) drainForGood() {
 }
 
 // loseForGood destroys a machine, and gives it a successor in the same rack whose disk may be too small.
-func (w *world) loseForGood() {
-	w.comeToRest()
-	n := pick(w.random, w.running()...)
-	if !w.swapDisk(n, disk{}, 0) {
+func (cr *crowd) loseForGood() {
+	cr.comeToRest()
+	n := pick(cr.random, cr.running()...)
+	if !cr.nemesis.swapDisk(n, disk{}, 0) {
 		return
 	}
 	n.destroyed = true
-	w.after(time.Second, func() {
-		w.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.DeclareDestroyed(n.name) })
+	cr.after(time.Second, func() {
+		cr.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.DeclareDestroyed(n.name) })
 	})
-	successor := w.addNode()
+	successor := cr.addNode()
 	successor.rack = n.rack
-	w.start(successor)
-	w.drawVolume(successor)
+	cr.start(successor)
+	cr.drawVolume(successor)
 }
 
 // motion changes with each order of the service, and as joiners apply. A long log takes one more than stillFor.
@@ -168,11 +175,11 @@ type motion struct {
 	applied cluster.Seq
 }
 
-func (w *world) motion() motion {
-	m := motion{version: w.service.state.Version()}
-	for _, s := range w.shards {
+func (cr *crowd) motion() motion {
+	m := motion{version: cr.service.state.Version()}
+	for _, s := range cr.shards {
 		for _, joiner := range s.config.Members[len(s.config.FullMembers()):] {
-			if p := w.process(joiner.Peer); p != nil && p.replica(s.id) != nil {
+			if p := cr.process(joiner.Peer); p != nil && p.replica(s.id) != nil {
 				m.applied += p.replica(s.id).applied.Seq
 			}
 		}
@@ -181,35 +188,35 @@ func (w *world) motion() motion {
 }
 
 // comeToRest requires that the service stops ordering changes, and that what it leaves undone cannot be done.
-func (w *world) comeToRest() {
-	deadline := w.now + patience
-	for last := (motion{}); last != w.motion(); {
-		if w.now > deadline {
-			w.failf("the service is still ordering changes, or a joiner copying, %v after the last disk changed", patience)
+func (cr *crowd) comeToRest() {
+	deadline := cr.now + patience
+	for last := (motion{}); last != cr.motion(); {
+		if cr.now > deadline {
+			cr.failf("the service is still ordering changes, or a joiner copying, %v after the last disk changed", patience)
 		}
-		last = w.motion()
-		w.runFor(stillFor)
+		last = cr.motion()
+		cr.runFor(stillFor)
 	}
-	planner := w.service.leader.planner
-	for _, s := range w.shards {
+	planner := cr.service.leader.planner
+	for _, s := range cr.shards {
 		e := planner.Status.Explain(s.id)
 		if !e.Whole && e.Problem == "" {
-			w.failf("%v", &shardError{w, s, errors.New("nothing says why the chain is not whole")})
+			cr.failf("%v", &shardError{cr.world, s, errors.New("nothing says why the chain is not whole")})
 		}
-		if n := w.couldTake(s, planner); n != nil && !e.Whole && e.Available {
-			w.failf("%v, although %s has room", &shardError{w, s, errNotWhole}, n.name)
+		if n := cr.couldTake(s, planner); n != nil && !e.Whole && e.Available {
+			cr.failf("%v, although %s has room", &shardError{cr.world, s, errNotWhole}, n.name)
 		}
 	}
 	for _, info := range planner.Status.Nodes() {
 		if !info.Draining || info.Replicas == 0 {
 			continue
 		}
-		if w.counts[BlockedDrains]++; info.Obstacle == "" {
-			w.failf("nothing says why the drain of %s does not end", info.Name)
+		if cr.counts[BlockedDrains]++; info.Obstacle == "" {
+			cr.failf("nothing says why the drain of %s does not end", info.Name)
 		}
-		for _, r := range w.byName[info.Name].latest.replicas {
-			if n := w.couldTake(r.shard, planner); n != nil && r.shard.config.Index(r.peer) >= 0 && w.whole(r.shard) {
-				w.failf("shard %d stays on the drained %s, although %s has room: %s", r.shard.id, info.Name, n.name, info.Obstacle)
+		for _, r := range cr.byName[info.Name].latest.replicas {
+			if n := cr.couldTake(r.shard, planner); n != nil && r.shard.config.Index(r.peer) >= 0 && cr.whole(r.shard) {
+				cr.failf("shard %d stays on the drained %s, although %s has room: %s", r.shard.id, info.Name, n.name, info.Obstacle)
 			}
 		}
 	}
@@ -217,15 +224,15 @@ func (w *world) comeToRest() {
 
 // couldTake returns a node that plainly has room for s, and adds a rack to its full members.
 // It knows the true sizes, and does not share the servers' rule.
-func (w *world) couldTake(s *shard, planner *plan.Planner) *node {
+func (cr *crowd) couldTake(s *shard, planner *plan.Planner) *node {
 	var all int64
-	for _, size := range w.sizes {
+	for _, size := range cr.sizes {
 		all += size
 	}
 	for _, info := range planner.Status.Nodes() {
-		n := w.byName[info.Name]
+		n := cr.byName[info.Name]
 		near := func(m cluster.Member) bool {
-			return w.byName[m.Node].rack == n.rack && (w.racks > 1 || m.Node == n.name)
+			return cr.byName[m.Node].rack == n.rack && (cr.racks > 1 || m.Node == n.name)
 		}
 		roomy := n.capacity == 0 || n.capacity > 4*all+2*diskMargin
 		if roomy && !n.destroyed && !info.Draining && !slices.ContainsFunc(s.config.FullMembers(), near) {

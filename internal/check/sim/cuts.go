@@ -30,7 +30,7 @@ func (p *process) check(peers []cluster.Peer) {
 func (p *process) reached() (peers []cluster.Peer) {
 	for _, c := range p.checks {
 		other := p.byName[c.peer.Node]
-		neverWorked := p.now < c.from+p.notice && (p.blocked(link{p.node, other}, 0) || p.blocked(link{other, p.node}, 0))
+		neverWorked := p.now < c.from+p.notice && (p.network.blocked(link{p.node, other}, 0) || p.network.blocked(link{other, p.node}, 0))
 		if p.now >= c.from && p.now < c.to && !neverWorked && !p.seemsCut(c.peer) {
 			peers = append(peers, c.peer)
 		}
@@ -65,7 +65,7 @@ func (p *process) untold() cluster.Hearsay {
 	h.Pace = p.pace()
 	said.Trouble = h.Trouble(p.drawnDisk().State)
 	for _, peer := range p.chainMates() {
-		if p.blocked(link{p.byName[peer.Node], p.node}, lasting) {
+		if p.network.blocked(link{p.byName[peer.Node], p.node}, lasting) {
 			said.Cut = append(said.Cut, peer.Run)
 		}
 	}
@@ -77,61 +77,61 @@ const restTime = 8 * time.Second
 
 // endureCuts cuts links of up to f nodes, or the path between two racks, and leaves them so. If the
 // other nodes are enough for a chain, every shard must serve and come to rest, and be whole if they are enough for that.
-func (w *world) endureCuts() {
+func (ns *nemesis) endureCuts() {
 	// A cluster can settle around a fault that has not run out, which would come on top of these.
-	for deadline := w.now + patience; w.stateLost || len(w.cuts) > 0 || slices.ContainsFunc(w.running(), w.outOfTouch); w.runFor(tick) {
-		if w.now > deadline {
-			w.failf("the faults have not run out %v after they stopped", patience)
+	for deadline := ns.now + patience; ns.disaster.stateLost || len(ns.network.cuts) > 0 || slices.ContainsFunc(ns.running(), ns.outOfTouch); ns.runFor(tick) {
+		if ns.now > deadline {
+			ns.failf("the faults have not run out %v after they stopped", patience)
 		}
 	}
-	w.settle()
-	sound := w.running()
-	atFault, far := w.drawCutOff(sound)
+	ns.settle()
+	sound := ns.running()
+	atFault, far := ns.drawCutOff(sound)
 	sound = slices.DeleteFunc(sound, func(n *node) bool { return slices.Contains(atFault, n) })
 	oneRack := !slices.ContainsFunc(sound, func(n *node) bool { return n.rack != sound[0].rack })
-	if len(atFault) == 0 || len(sound) < w.cluster.MinCopies || oneRack && w.racks >= 3 && w.cluster.MinCopies >= 2 {
+	if len(atFault) == 0 || len(sound) < ns.cluster.MinCopies || oneRack && ns.racks >= 3 && ns.cluster.MinCopies >= 2 {
 		return
 	}
-	w.counts[LastingCuts]++
-	enough, spread := len(sound) >= w.cluster.Replicas, time.Duration(0)
+	ns.counts[LastingCuts]++
+	enough, spread := len(sound) >= ns.cluster.Replicas, time.Duration(0)
 	// A short chain may have had all its members on the side that a later cut splits.
-	if enough && len(atFault) < w.cluster.Replicas {
-		spread = pick(w.random, 0, 0, 300*ms, 3000*ms)
+	if enough && len(atFault) < ns.cluster.Replicas {
+		spread = pick(ns.random, 0, 0, 300*ms, 3000*ms)
 	}
 	mayLoseService := spread == 0 && len(far) > 1
 	for _, n := range atFault {
-		if mayLoseService && w.chance(0.1) {
-			w.logf("%s loses the service for good", n.name)
-			n.mute, n.deaf = n.mute.extended(w.now, forever), n.deaf.extended(w.now, forever)
+		if mayLoseService && ns.chance(0.1) {
+			ns.logf("%s loses the service for good", n.name)
+			n.mute, n.deaf = n.mute.extended(ns.now, forever), n.deaf.extended(ns.now, forever)
 		}
-		w.cutOff(n, far, spread)
+		ns.cutOff(n, far, spread)
 	}
-	if w.chance(0.3) {
-		w.after(w.upTo(spread+time.Second), func() { w.failService(nil, w.upTo(w.faultLength)) })
+	if ns.chance(0.3) {
+		ns.after(ns.upTo(spread+time.Second), func() { ns.failService(nil, ns.upTo(ns.faultLength)) })
 	}
-	for end := w.now + spread + time.Second + w.faultLength; w.now < end; w.runFor(w.upTo(2 * tick)) {
-		if s := pick(w.random, w.shards...); len(s.config.Members) > 0 {
-			w.sendWrite(s, w.byName[s.config.Members[0].Node], s.newRequest())
+	for end := ns.now + spread + time.Second + ns.faultLength; ns.now < end; ns.runFor(ns.upTo(2 * tick)) {
+		if s := pick(ns.random, ns.shards...); len(s.config.Members) > 0 {
+			ns.application.sendWrite(s, ns.byName[s.config.Members[0].Node], s.newRequest())
 		}
 	}
-	for deadline := w.now + patience; ; w.runFor(2 * tick) {
-		err := w.restless(enough)
+	for deadline := ns.now + patience; ; ns.runFor(2 * tick) {
+		err := ns.restless(enough)
 		if err == nil {
 			break
 		}
-		if w.now > deadline {
-			w.failf("not at rest %v after the lasting cuts began: %v", patience, err)
+		if ns.now > deadline {
+			ns.failf("not at rest %v after the lasting cuts began: %v", patience, err)
 		}
 	}
-	w.logf("the lasting cuts end")
-	clear(w.cuts)
+	ns.logf("the lasting cuts end")
+	clear(ns.network.cuts)
 	for _, n := range atFault {
-		if n.mute.covers(w.now) {
+		if n.mute.covers(ns.now) {
 			n.latest.session = nil
 			n.mute, n.deaf, n.latest.lastDelivery = period{}, period{}, 0
 		}
 	}
-	w.settle()
+	ns.settle()
 }
 
 func (w *world) outOfTouch(n *node) bool {
@@ -139,38 +139,38 @@ func (w *world) outOfTouch(n *node) bool {
 }
 
 // drawCutOff returns the nodes at fault, and those from which they may be cut off.
-func (w *world) drawCutOff(nodes []*node) (atFault, far []*node) {
+func (ns *nemesis) drawCutOff(nodes []*node) (atFault, far []*node) {
 	far = slices.Clone(nodes)
-	w.random.Shuffle(len(far), func(i, j int) { far[i], far[j] = far[j], far[i] })
+	ns.random.Shuffle(len(far), func(i, j int) { far[i], far[j] = far[j], far[i] })
 	outside := func(rack string) func(*node) bool { return func(n *node) bool { return n.rack != rack } }
-	if one, other := far[0].rack, far[len(far)-1].rack; one != other && w.chance(0.25) {
+	if one, other := far[0].rack, far[len(far)-1].rack; one != other && ns.chance(0.25) {
 		atFault = slices.DeleteFunc(slices.Clone(far), outside(one))
 		lacksOthers := func(s *shard) bool {
-			return !slices.ContainsFunc(s.config.Members, func(m cluster.Member) bool { return w.byName[m.Node].rack != one })
+			return !slices.ContainsFunc(s.config.Members, func(m cluster.Member) bool { return ns.byName[m.Node].rack != one })
 		}
-		if !slices.ContainsFunc(w.shards, lacksOthers) {
+		if !slices.ContainsFunc(ns.shards, lacksOthers) {
 			return atFault, slices.DeleteFunc(far, outside(other))
 		}
 	}
-	atFault = slices.Clone(far[:w.random.IntN(w.cluster.Replicas)])
-	if w.chance(0.5) {
+	atFault = slices.Clone(far[:ns.random.IntN(ns.cluster.Replicas)])
+	if ns.chance(0.5) {
 		far = far[len(atFault):]
 	}
 	return atFault, far
 }
 
 // cutOff has n lose some or all of its links to far, in one direction or both. Each begins within spread.
-func (w *world) cutOff(n *node, far []*node, spread time.Duration) {
-	share, ways := pick(w.random, 1, 1, 0.7, 0.3), pick(w.random, 1, 2, 3, 3)
+func (ns *nemesis) cutOff(n *node, far []*node, spread time.Duration) {
+	share, ways := pick(ns.random, 1, 1, 0.7, 0.3), pick(ns.random, 1, 2, 3, 3)
 	for _, other := range far {
-		if other == n || !w.chance(share) {
+		if other == n || !ns.chance(share) {
 			continue
 		}
-		w.after(w.upTo(spread), func() {
+		ns.after(ns.upTo(spread), func() {
 			for way, l := range [...]link{{n, other}, {other, n}} {
 				if ways&(1<<way) != 0 {
-					w.logf("the link from %s to %s is cut for good", l.from.name, l.to.name)
-					w.cuts[l] = w.cuts[l].extended(w.now, forever)
+					ns.logf("the link from %s to %s is cut for good", l.from.name, l.to.name)
+					ns.network.cuts[l] = ns.network.cuts[l].extended(ns.now, forever)
 				}
 			}
 		})
@@ -178,22 +178,22 @@ func (w *world) cutOff(n *node, far []*node, spread time.Duration) {
 }
 
 // restless returns a reason why a shard does not serve, is not whole although it should be, or is still changing.
-func (w *world) restless(whole bool) error {
+func (ns *nemesis) restless(whole bool) error {
 	var epochs []cluster.Epoch
-	for _, s := range w.shards {
-		if !s.config.Open || whole && !s.config.Whole(w.cluster.Replicas) {
-			return &shardError{w, s, errNotWhole}
+	for _, s := range ns.shards {
+		if !s.config.Open || whole && !s.config.Whole(ns.cluster.Replicas) {
+			return &shardError{ns.world, s, errNotWhole}
 		}
 		epochs = append(epochs, s.config.Epoch)
 	}
 	// A head that has lost the service as well goes on trying its old chain.
-	if _, err := w.probeCalls(); err != nil {
+	if _, err := ns.probeCalls(); err != nil {
 		return err
 	}
-	w.runFor(restTime)
-	for i, s := range w.shards {
+	ns.runFor(restTime)
+	for i, s := range ns.shards {
 		if s.config.Epoch != epochs[i] {
-			return &shardError{w, s, errors.New("the chain keeps changing")}
+			return &shardError{ns.world, s, errors.New("the chain keeps changing")}
 		}
 	}
 	return nil

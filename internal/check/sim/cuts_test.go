@@ -12,12 +12,12 @@ import (
 func (s script) part(some, others []*node) {
 	for _, a := range some {
 		for _, b := range others {
-			s.cuts[link{a, b}], s.cuts[link{b, a}] = period{s.now, forever}, period{s.now, forever}
+			s.network.cuts[link{a, b}], s.network.cuts[link{b, a}] = period{s.now, forever}, period{s.now, forever}
 		}
 	}
 }
 
-func (s script) mend() { clear(s.cuts) }
+func (s script) mend() { clear(s.network.cuts) }
 
 func (s script) allBut(nodes ...*node) []*node {
 	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(nodes, n) })
@@ -74,7 +74,7 @@ func TestAnAssemblerThatNobodyReachesIsPassedOver(t *testing.T) {
 			cutOff := s.members()[victim]
 			s.runFor(time.Second)
 			for _, n := range s.nodes {
-				s.outage(n, true, time.Second)
+				s.nemesis.outage(n, true, time.Second)
 			}
 			s.part([]*node{cutOff}, s.allBut(cutOff))
 			s.await("a chain on the other copies", func() bool { return s.leadsWithout(cutOff) })
@@ -107,7 +107,7 @@ func TestChainsComeToRestUnderACutBetweenTwoRacks(t *testing.T) {
 		s.runFor(5 * time.Second)
 		epochs := s.epochs()
 		s.runFor(20 * time.Second)
-		s.failService(nil, time.Second)
+		s.nemesis.failService(nil, time.Second)
 		s.runFor(20 * time.Second)
 		s.require(s.epochs() == epochs, "chains changed within the grace period")
 		s.runFor(40 * time.Second)
@@ -172,7 +172,7 @@ func TestATailThatMissesTheOpeningIsReplacedByTheNextLeader(t *testing.T) {
 		s.stop(members[0], false)
 		s.await("an open epoch", func() bool { return s.config.Epoch > epoch && s.config.Open })
 		members[2].mute, members[2].deaf = period{s.now, forever}, period{s.now, forever}
-		s.failService(nil, tick)
+		s.nemesis.failService(nil, tick)
 		s.write()
 	})
 }

@@ -142,7 +142,7 @@ func (d *drill) play(leaderDiesAfter time.Duration) {
 	d.measure("cold start", 30*time.Second, d.awaitWhole)
 	d.vanish("in one rack", rack[:few], time.Second)
 	d.vanish("a whole rack", rack, 3*time.Second)
-	d.after(leaderDiesAfter, d.replaceLeader)
+	d.after(leaderDiesAfter, d.service.replaceLeader)
 	d.vanish("then the leader", rack, 0)
 	d.vanish("in any rack", machines[len(machines)-few:], time.Second)
 	loaded = false
@@ -154,7 +154,7 @@ func (d *drill) vanish(which string, machines [][]*node, target time.Duration) {
 	nodes := slices.Concat(machines...)
 	d.measure(fmt.Sprintf("%d vanish, %s", len(machines), which), target, func() {
 		for _, n := range nodes {
-			d.isolate(n, awayFor)
+			d.nemesis.isolate(n, awayFor)
 		}
 		for i, s := range d.shards {
 			present := slices.DeleteFunc(slices.Clone(s.config.Members), func(m cluster.Member) bool {
@@ -228,7 +228,7 @@ func (d *drill) write(s *shard) {
 			return
 		}
 		if len(s.heads) > 0 {
-			d.sendWrite(s, s.heads[len(s.heads)-1], id)
+			d.application.sendWrite(s, s.heads[len(s.heads)-1], id)
 		}
 		d.after(retryGap, try)
 	}

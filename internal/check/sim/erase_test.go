@@ -62,19 +62,19 @@ func TestANewCopyIsNotGivenTheDatabaseOfAnErasedOne(t *testing.T) {
 
 func TestANewCopyDoesNotRepeatTheLastReportOfAnErasedOne(t *testing.T) {
 	play(t, 4, 3, func(s script) {
-		s.sendSwitch(s.shard, s.members()[0], record.Thaw)
+		s.operator.sendSwitch(s.shard, s.members()[0], record.Thaw)
 		s.runFor(2 * tick)
 		n := s.members()[2]
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Drain(n.name) })
+		s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Drain(n.name) })
 		s.await("the erase", func() bool { return n.disk.copyOf(s.shard) == nil })
 		s.runFor(tick)
 		erasedIn := s.config.Epoch
-		s.tap = func(e envelope) bool {
+		s.network.tap = func(e envelope) bool {
 			s.require(e.report == nil || e.from != n || e.report.Epoch == 0 || e.report.Epoch > erasedIn, "the report is of the erased copy")
 			return false
 		}
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Undrain(n.name) })
-		s.outage(s.members()[1], false, time.Second)
+		s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Undrain(n.name) })
+		s.nemesis.outage(s.members()[1], false, time.Second)
 		s.await("a new copy", func() bool { return s.replicaAt(n) != nil })
 		s.runFor(2 * tick)
 	})

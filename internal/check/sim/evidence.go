@@ -57,7 +57,7 @@ func (p *process) deliverReport(l *leader, now time.Duration, report cluster.Rep
 	if committed.Epoch != 0 && s.everCommitted[committed] == nil {
 		p.failf("%v reports that %v of shard %d has committed", p.peer, committed, s.id)
 	}
-	if s.forgetAnswer(p.peer.Node); report.Holdings != nil && p.admittedBy[p.node] == l.planner {
+	if s.forgetAnswer(p.peer.Node); report.Holdings != nil && p.disaster.admittedBy[p.node] == l.planner {
 		s.answers = append(s.answers, sealAnswer{p.peer, report.Epoch, report.Holdings})
 		if s.tables == nil {
 			s.tables = map[cluster.Peer]cluster.Epoch{}
@@ -79,12 +79,12 @@ func (e *evidence) outdone(peer cluster.Peer) bool {
 }
 
 // planChecked returns the leader's next change, once it has held that against the answers to each seal.
-func (w *world) planChecked(l *leader) *state.Change {
-	change := l.planner.Plan(w.now + l.skew)
+func (sv *service) planChecked(l *leader) *state.Change {
+	change := l.planner.Plan(sv.now + l.skew)
 	if l.planner.Rebuilder.Halted() != nil {
 		return change
 	}
-	for _, s := range w.shards {
+	for _, s := range sv.shards {
 		if s.proposed = s.proven; s.config.Recovery == nil {
 			continue
 		}
@@ -99,7 +99,7 @@ func (w *world) planChecked(l *leader) *state.Change {
 		}
 		for _, r := range change.Shards {
 			if now := r.Config.Recovery; r.Config.Shard == s.id && now != nil && now.Assembly != nil && s.config.Recovery.Assembly == nil {
-				w.checkAssembly(l, s, r)
+				sv.auditor.checkAssembly(l, s, r)
 			}
 		}
 	}
@@ -107,7 +107,7 @@ func (w *world) planChecked(l *leader) *state.Change {
 }
 
 // checkAssembly sees that a recovery ends no lower than its evidence and its word allow, and passes over no write that it could fetch.
-func (w *world) checkAssembly(l *leader, s *shard, r *state.ShardRecord) {
+func (au *auditor) checkAssembly(l *leader, s *shard, r *state.ShardRecord) {
 	a := r.Config.Recovery.Assembly
 	last := s.lastCommitted(a)
 	// An epoch that may have opened can have left earlier commits out, on an earlier word.
@@ -120,12 +120,12 @@ func (w *world) checkAssembly(l *leader, s *shard, r *state.ShardRecord) {
 	opened := func(opening cluster.Position) bool { return opening.Epoch == s.lastOpened }
 	switch {
 	case wordIn(r) == s.word && reached.Compare(s.vouched) < 0:
-		w.failf("shard %d goes on from %v on a word that was given for %v", s.id, last, s.vouched)
+		au.failf("shard %d goes on from %v on a word that was given for %v", s.id, last, s.vouched)
 	case r.AcceptLoss:
 	case reached.Compare(s.proposed) < 0:
-		w.failf("shard %d goes on from %v, although a node has shown that %v committed", s.id, last, s.proposed)
+		au.failf("shard %d goes on from %v, although a node has shown that %v committed", s.id, last, s.proposed)
 	case s.lastOpened > 0 && !slices.ContainsFunc(a.Table, opened):
-		w.failf("shard %d goes on from %v, although epoch %d has opened", s.id, last, s.lastOpened)
+		au.failf("shard %d goes on from %v, although epoch %d has opened", s.id, last, s.lastOpened)
 	}
 	if !s.hasCommitted(last) || last.Seq == s.committed() {
 		return
@@ -135,7 +135,7 @@ func (w *world) checkAssembly(l *leader, s *shard, r *state.ShardRecord) {
 		up := slices.ContainsFunc(nodes, func(n plan.NodeInfo) bool { return n.Name == answer.peer.Node && n.Why == "" })
 		logs := slices.ContainsFunc(answer.Log, func(span cluster.Span) bool { return span.First <= next.Seq && next.Seq <= span.Last })
 		if up && logs && answer.epoch == r.Config.Epoch && answer.Table.Start() == 1 && answer.Table.Has(next) && next.Compare(a.End) > 0 {
-			w.failf("shard %d goes on from %v, although %v is up and has the committed %v", s.id, last, answer.peer, next)
+			au.failf("shard %d goes on from %v, although %v is up and has the committed %v", s.id, last, answer.peer, next)
 		}
 	}
 }
@@ -151,7 +151,7 @@ func wordIn(r *state.ShardRecord) word {
 }
 
 // observeEvidence follows a record that has been committed. It runs before s.config changes.
-func (w *world) observeEvidence(s *shard, r *state.ShardRecord) {
+func (au *auditor) observeEvidence(s *shard, r *state.ShardRecord) {
 	c := &r.Config
 	if wordIn(r) != s.word {
 		s.word, s.vouched = wordIn(r), cluster.Position{}
@@ -162,7 +162,7 @@ func (w *world) observeEvidence(s *shard, r *state.ShardRecord) {
 		clear(s.tables)
 	case c.Recovery == nil:
 	case c.Epoch > s.config.Epoch && slices.ContainsFunc(r.Alarms, func(a state.Alarm) bool { return a.Unwanted }):
-		w.failf("the word to discard a copy of shard %d outlasts a seal", s.id)
+		au.failf("the word to discard a copy of shard %d outlasts a seal", s.id)
 	case c.Recovery.Assembly != nil && s.word != noWord:
 		s.vouched = s.lastCommitted(c.Recovery.Assembly)
 	}

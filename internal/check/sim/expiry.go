@@ -16,15 +16,15 @@ import (
 func (w *world) trueTime() wire.Deadline { return wire.Deadline(origin.Add(w.now).UnixMilli()) }
 
 // drawLifetimes returns changes of letters, which other transactions put, delete and guard too.
-func (w *world) drawLifetimes() (b body) {
-	r := w.random
+func (app *application) drawLifetimes() (b body) {
+	r := app.random
 	for range pick(r, 1, 1, 3) {
 		letter, other := numbered("mail/", r.IntN(letters)), numbered("mail/", r.IntN(letters))
-		ttl := 1 + w.upTo(pick(r, tick, 4*tick, 40*tick)).Milliseconds()
-		put := wire.Op{Code: wire.OpPutFor, Key: letter, Value: w.drawValue(), N: ttl}
+		ttl := 1 + app.upTo(pick(r, tick, 4*tick, 40*tick)).Milliseconds()
+		put := wire.Op{Code: wire.OpPutFor, Key: letter, Value: app.drawValue(), N: ttl}
 		b.ops = append(b.ops, pick(r, put, put, put, put, add(letter, 1), wire.Op{Code: wire.OpAbsent, Key: letter},
 			wire.Op{Code: wire.OpRenew, Key: letter, N: ttl}, wire.Op{Code: wire.OpMove, Key: letter, Value: other},
-			wire.Op{Code: wire.OpExpireAt, Key: letter, N: pick(r, 0, int64(w.trueTime())+ttl, int64(w.trueTime())-100*ttl)}))
+			wire.Op{Code: wire.OpExpireAt, Key: letter, N: pick(r, 0, int64(app.trueTime())+ttl, int64(app.trueTime())-100*ttl)}))
 	}
 	return b
 }
@@ -78,21 +78,21 @@ func deletesOf(e *record.Expiry) *record.Effects {
 }
 
 // checkExpired follows the recovery from all faults. Each key that is due must go within a second.
-func (w *world) checkExpired() {
-	if !w.expiring || w.unsettled() != nil {
+func (au *auditor) checkExpired() {
+	if !au.expiring || au.unsettled() != nil {
 		return
 	}
-	for slices.ContainsFunc(w.nodes, func(n *node) bool { return n.clockError(w.now) != 0 || n.shortage.covers(w.now) }) {
-		w.runFor(tick)
+	for slices.ContainsFunc(au.nodes, func(n *node) bool { return n.clockError(au.now) != 0 || n.shortage.covers(au.now) }) {
+		au.runFor(tick)
 	}
-	due := w.trueTime()
-	w.runFor(time.Second)
-	for _, s := range w.shards {
-		for _, name := range w.ownedIn(s, s.newest()) {
+	due := au.trueTime()
+	au.runFor(time.Second)
+	for _, s := range au.shards {
+		for _, name := range au.ownedIn(s, s.newest()) {
 			p := s.newest().partitions[string(name)]
 			for _, key := range slices.Sorted(maps.Keys(p)) {
 				if p[key].Deadline.Before(due) {
-					w.failf("%s of shard %d is still there %d ms after its deadline", key, s.id, w.trueTime()-p[key].Deadline)
+					au.failf("%s of shard %d is still there %d ms after its deadline", key, s.id, au.trueTime()-p[key].Deadline)
 				}
 			}
 		}

@@ -36,15 +36,15 @@ func (w *world) drawFeed() *record.SetFeed {
 // consume has a consumer read on. It turns the feed on, and now and then off, and gives archives their slots.
 func (w *world) consume(s *shard, head *node) {
 	switch {
-	case !w.faulty:
+	case !w.nemesis.active:
 		// An operator who never waited for an answer would keep a slow chain from settling.
 	case !s.newest().feed:
-		w.sendRecord(s, head, w.drawFeed())
+		w.operator.sendRecord(s, head, w.drawFeed())
 	case w.chance(0.005):
-		w.sendRecord(s, head, pick(w.random, w.drawFeed(), new(record.SetFeed)))
+		w.operator.sendRecord(s, head, pick(w.random, w.drawFeed(), new(record.SetFeed)))
 	case s.newest().level >= release.Level3 && w.chance(0.02):
 		slot := changes.Slot{Archive: pick[changes.ArchiveID](w.random, "one", "other", ""), Time: pick(w.random, 0, int64(s.newest().time))}
-		w.sendRecord(s, head, &record.SetSlot{Slot: slot})
+		w.operator.sendRecord(s, head, &record.SetSlot{Slot: slot})
 	}
 	founder := w.shards[int(s.id)%w.cluster.Shards]
 	if founder.consumer == nil {
@@ -104,7 +104,7 @@ func (d *database) caughtUpIn(page *changes.Page) (names [][]byte) {
 	}
 	candidates := d.shard.partitions
 	if d.moveGap > 0 {
-		candidates = d.partitions
+		candidates = d.moves.partitions
 	}
 	for _, name := range candidates {
 		if h := cluster.HashOfBytes(name); page.Next[0].Has(h) {

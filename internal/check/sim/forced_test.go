@@ -17,7 +17,7 @@ func (s script) goOnAlone(survivor *node) {
 	s.loseEverything(false, survivor)
 	s.rebuildFrom(1)
 	s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
-	s.order(func(p *plan.Planner) (*state.Change, error) {
+	s.service.order(func(p *plan.Planner) (*state.Change, error) {
 		return p.Commands.RecoverWithout([]string{string(s.explain().RecoversWithout[0])})
 	})
 }
@@ -45,7 +45,7 @@ func TestTheOperatorChoosesBetweenTwoRebuildsThatHeardNoNodeInCommon(t *testing.
 			s.require(strings.Contains(s.explain().Problem, "two histories"), "the service does not say why it waits")
 			s.stop(loser, false)
 			s.runFor(5 * time.Second)
-			s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.AcceptLoss(s.id) })
+			s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.AcceptLoss(s.id) })
 			s.write()
 			s.start(loser)
 			s.runFor(10 * time.Second)
@@ -64,16 +64,16 @@ func TestAFolderThatAForcedRecoveryNeverSawIsChecked(t *testing.T) {
 				late := s.outvote(1)
 				right, lost := late.disk.clone(), s.position(s.committed())
 				s.beyond = true
-				s.replaceDisk(late, disk{})
+				s.nemesis.replaceDisk(late, disk{})
 				s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
-				s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.RecoverWithout([]string{late.rack}) })
+				s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.RecoverWithout([]string{late.rack}) })
 				s.write()
 				s.start(late)
 				s.runFor(time.Minute)
 				s.require(len(s.config.Late) == 0, "the empty folder is not let in")
 				s.stop(late, false)
 				s.runFor(time.Minute)
-				s.replaceDisk(late, right)
+				s.nemesis.replaceDisk(late, right)
 				s.start(late)
 				s.runFor(30 * time.Second)
 				s.requireKept(late, lost)
@@ -99,7 +99,7 @@ func TestASnapshotFromBeforeADiscardIsCheckedAgain(t *testing.T) {
 				s.require(len(s.config.Late) == 0, "the emptied folder is not let in")
 				s.stop(late, false)
 				s.runFor(time.Minute)
-				s.replaceDisk(late, snapshot)
+				s.nemesis.replaceDisk(late, snapshot)
 				s.start(late)
 				s.runFor(30 * time.Second)
 				s.requireKept(late, lost)
@@ -125,7 +125,7 @@ func TestASnapshotThatHasOnlyHeardOfALaterChainIsChecked(t *testing.T) {
 		snapshot.memos = withMemo(snapshot.memos, heard)
 		s.stop(late, false)
 		s.runFor(time.Minute)
-		s.replaceDisk(late, snapshot)
+		s.nemesis.replaceDisk(late, snapshot)
 		s.start(late)
 		s.runFor(30 * time.Second)
 		s.requireKept(late, lost)
@@ -166,7 +166,7 @@ func TestARebuildBelievesACopyThatIsNewerThanAllMemos(t *testing.T) {
 			}
 		}
 		first[0].disk.runs = nil
-		s.replaceDisk(first[1], disk{})
+		s.nemesis.replaceDisk(first[1], disk{})
 		s.loseEverything(false, s.nodes...)
 		s.rebuildFrom(len(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.disk.binding.Cluster == "" })))
 		s.await("a whole chain", func() bool { return s.unsettled() == nil })
@@ -185,8 +185,8 @@ func TestARebuiltServiceDoesNotGoOnWithoutANodeThatMayBeRunning(t *testing.T) {
 		s.stop(old, true)
 		s.evicted(old)
 		s.write()
-		s.loseState(false)
-		s.elect()
+		s.disaster.loseState(false)
+		s.service.elect()
 		s.start(old)
 		s.rebuildFrom(2)
 		// The service has yet to hear from it, and the folder of the other is all that it knows.
@@ -202,7 +202,7 @@ func TestACopyIsDroppedWhenItsNodeOutlivesTheWordThatItIsDestroyed(t *testing.T)
 	play(t, 4, 3, func(s script) {
 		spare := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return !slices.Contains(s.members(), n) })]
 		spare.mute = spare.mute.extended(s.now, 8*time.Second)
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.DeclareDestroyed(spare.name) })
+		s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.DeclareDestroyed(spare.name) })
 		s.await("the word", func() bool { return spare.declaredDestroyed })
 		s.service.leader.planner.Report(s.now+s.service.leader.skew, spare.latest.peer, cluster.Report{Shard: s.id})
 		s.await("the order to drop the copy", func() bool { return slices.Contains(s.config.Drop, spare.latest.peer) })
@@ -216,18 +216,18 @@ func TestAMemberThatComesBackOnAnUnseenFolderCanDiscardIt(t *testing.T) {
 		late := s.outvote(1)
 		right := late.disk.clone()
 		s.beyond = true
-		s.replaceDisk(late, disk{})
+		s.nemesis.replaceDisk(late, disk{})
 		s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.RecoverWithout([]string{late.rack}) })
+		s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.RecoverWithout([]string{late.rack}) })
 		s.await("the assembly", func() bool { return s.config.Recovery.Assembly != nil })
 		s.start(late)
 		s.await("a whole chain", func() bool { return s.unsettled() == nil })
 		// The second time it is a snapshot from before the discard, which lists the member's run.
 		for range 2 {
-			s.remount(late, right)
+			s.nemesis.remount(late, right)
 			s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
 			right = late.disk.clone()
-			s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Discard(late.name, nil) })
+			s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Discard(late.name, nil) })
 			s.await("a whole chain", func() bool { return s.unsettled() == nil })
 		}
 	})
@@ -260,7 +260,7 @@ func TestARebuildKeepsWhatTheMemosProve(t *testing.T) {
 		s.write()
 		stale, drained := s.members()[0], s.members()[1]
 		s.leaveBehind(stale)
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Drain(drained.name) })
+		s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Drain(drained.name) })
 		for deadline := s.now + 5*time.Minute; drained.disk.copyOf(s.shard) != nil; s.runFor(time.Second) {
 			s.require(s.now < deadline, "the node is not drained")
 		}
@@ -269,7 +269,7 @@ func TestARebuildKeepsWhatTheMemosProve(t *testing.T) {
 		newest := s.members()
 		s.loseEverything(false)
 		for _, n := range newest {
-			s.replaceDisk(n, disk{})
+			s.nemesis.replaceDisk(n, disk{})
 			n.destroyed = true
 		}
 		for _, n := range s.nodes {
@@ -277,8 +277,8 @@ func TestARebuildKeepsWhatTheMemosProve(t *testing.T) {
 		}
 		s.rebuildFrom(len(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.disk.binding.Cluster == "" })))
 		s.stop(drained, true)
-		s.depose()
-		s.elect()
+		s.service.depose()
+		s.service.elect()
 		s.requireWaitFor()
 	})
 }
@@ -293,9 +293,9 @@ func TestAHeadMayAnswerACallFromBeforeALossLate(t *testing.T) {
 		s.await("the commit", func() bool { return s.seqOf[id-1] != 0 })
 		s.beyond = true
 		head.mute = head.mute.extended(s.now, time.Hour)
-		s.outage(tail, true, tick)
-		s.replaceDisk(tail, disk{})
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.AcceptLoss(s.id) })
+		s.nemesis.outage(tail, true, tick)
+		s.nemesis.replaceDisk(tail, disk{})
+		s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.AcceptLoss(s.id) })
 		s.await("the loss", func() bool { return s.seqOf[id-1] == 0 })
 		late := s.replicaAt(head)
 		acks.deliveries = acks.deliveries[:1]

@@ -97,8 +97,8 @@ func unchangedUnder(seen plain.Partition, prefix string) wire.Op {
 }
 
 // drawTransaction returns one that keeps the economy whole in any state. Its client has seen the partition as given.
-func (w *world) drawTransaction(seen plain.Partition) body {
-	r := w.random
+func (app *application) drawTransaction(seen plain.Partition) body {
+	r := app.random
 	from, item, price := r.IntN(players), r.IntN(items), 1+r.Int64N(9)
 	for player := range players {
 		if _, owns := seen[string(owned(item, player))]; owns {
@@ -123,57 +123,57 @@ func (w *world) drawTransaction(seen plain.Partition) body {
 		guards := pick(r, []wire.Op{unchanged(seen, gold(from)), unchanged(seen, gold(to))}, []wire.Op{unchangedUnder(seen, "gold/")})
 		return body{guards, []wire.Op{{Code: wire.OpAtLeast, Key: gold(from), N: price}, set(from, -price), set(to, price)}}
 	case 10:
-		return ops(wire.Op{Code: wire.OpAbsent, Key: made}, wire.Op{Code: wire.OpPut, Key: made}, wire.Op{Code: wire.OpPut, Key: owned(item, to), Value: w.drawValue()})
+		return ops(wire.Op{Code: wire.OpAbsent, Key: made}, wire.Op{Code: wire.OpPut, Key: made}, wire.Op{Code: wire.OpPut, Key: owned(item, to), Value: app.drawValue()})
 	case 11:
 		melted := owned(item, from)
 		proof := pick(r, wire.Op{Code: wire.OpExists, Key: melted}, wire.Op{Code: wire.OpValueIs, Key: melted, Value: seen[string(melted)].Bytes})
 		return ops(proof, wire.Op{Code: wire.OpDelete, Key: melted}, wire.Op{Code: wire.OpDelete, Key: made})
 	case 12:
-		if w.shelves {
-			return w.drawShelving(seen)
+		if app.shelves {
+			return app.drawShelving(seen)
 		}
 	}
-	return w.drawMail(seen)
+	return app.drawMail(seen)
 }
 
-func (w *world) drawMail(seen plain.Partition) (b body) {
-	for range pick(w.random, 1, 2, 4) {
-		letter := numbered("mail/", w.random.IntN(letters))
-		put := wire.Op{Code: wire.OpPut, Key: letter, Value: w.drawValue()}
-		b.ops = append(b.ops, pick(w.random, put, put, put, wire.Op{Code: wire.OpDelete, Key: letter}, wire.Op{Code: wire.OpDeletePrefix, Key: []byte("mail/")}))
+func (app *application) drawMail(seen plain.Partition) (b body) {
+	for range pick(app.random, 1, 2, 4) {
+		letter := numbered("mail/", app.random.IntN(letters))
+		put := wire.Op{Code: wire.OpPut, Key: letter, Value: app.drawValue()}
+		b.ops = append(b.ops, pick(app.random, put, put, put, wire.Op{Code: wire.OpDelete, Key: letter}, wire.Op{Code: wire.OpDeletePrefix, Key: []byte("mail/")}))
 	}
-	if w.chance(0.3) {
-		b.ops = append(b.ops, unchangedUnder(seen, pick(w.random, "mail/", "mail/1", "made/")))
+	if app.chance(0.3) {
+		b.ops = append(b.ops, unchangedUnder(seen, pick(app.random, "mail/", "mail/1", "made/")))
 	}
 	return b
 }
 
-func (w *world) drawShelving(seen plain.Partition) (b body) {
+func (app *application) drawShelving(seen plain.Partition) (b body) {
 	if _, stocked := seen["shelf/0"]; !stocked {
 		for i := range shelfKeys {
 			b.ops = append(b.ops, wire.Op{Code: wire.OpPut, Key: numbered("shelf/", i)})
 		}
 		return b
 	}
-	if w.chance(0.1) {
+	if app.chance(0.1) {
 		return ops(wire.Op{Code: wire.OpDeletePrefix, Key: []byte("shelf/")})
 	}
-	key := numbered(pick(w.random, "shelf/", "mail/"), w.random.IntN(letters))
+	key := numbered(pick(app.random, "shelf/", "mail/"), app.random.IntN(letters))
 	return body{[]wire.Op{unchangedUnder(seen, "shelf/")}, []wire.Op{{Code: wire.OpPut, Key: key}}}
 }
 
 // drawValue now and then returns one that makes its write a bulk one.
-func (w *world) drawValue() []byte {
-	size := pick(w.random, 4, 12, 44)
-	if w.chance(0.01) {
+func (app *application) drawValue() []byte {
+	size := pick(app.random, 4, 12, 44)
+	if app.chance(0.01) {
 		size = wire.Large
 	}
-	return binary.LittleEndian.AppendUint32(make([]byte, 0, size), w.random.Uint32())[:size]
+	return binary.LittleEndian.AppendUint32(make([]byte, 0, size), app.random.Uint32())[:size]
 }
 
 // drawQueries returns the body of a read.
-func (w *world) drawQueries(seen plain.Partition) (b body) {
-	r := w.random
+func (app *application) drawQueries(seen plain.Partition) (b body) {
+	r := app.random
 	for range pick(r, 1, 1, 3) {
 		var op wire.Op
 		switch r.IntN(6) {
@@ -189,7 +189,7 @@ func (w *world) drawQueries(seen plain.Partition) (b body) {
 		}
 		b.ops = append(b.ops, op)
 	}
-	if w.chance(0.3) {
+	if app.chance(0.3) {
 		b.guards = []wire.Op{unchanged(seen, gold(r.IntN(players))), unchangedUnder(seen, pick(r, "item/", "shelf/"))}
 	}
 	return b

@@ -11,38 +11,38 @@ import (
 )
 
 // powerCut stops everything. The late nodes come back well after the others.
-func (w *world) powerCut(late []*node, length time.Duration) {
-	w.failService(nil, length)
-	w.order(func(p *plan.Planner) (*state.Change, error) { return p.Restarted(), nil })
-	for _, n := range w.nodes {
+func (ns *nemesis) powerCut(late []*node, length time.Duration) {
+	ns.failService(nil, length)
+	ns.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Restarted(), nil })
+	for _, n := range ns.nodes {
 		if slices.Contains(late, n) {
-			w.outage(n, true, length+w.faultLength+w.upTo(w.faultTime/2))
+			ns.outage(n, true, length+ns.faultLength+ns.upTo(ns.faultTime/2))
 		} else {
-			w.outage(n, true, length+w.upTo(tick))
+			ns.outage(n, true, length+ns.upTo(tick))
 		}
 	}
 }
 
 // outvoteLateNode brings all but one member of a chain back from copies that were taken while they ran.
 // Only the late one has the newest writes, and nothing on the others' disks shows that.
-func (w *world) outvoteLateNode(_ *node, length time.Duration) {
-	members := pick(w.random, w.shards...).config.Members
+func (ns *nemesis) outvoteLateNode(_ *node, length time.Duration) {
+	members := pick(ns.random, ns.shards...).config.Members
 	if len(members) == 0 {
 		return
 	}
-	late := w.byName[pick(w.random, members...).Node]
+	late := ns.byName[pick(ns.random, members...).Node]
 	for _, m := range members {
-		n := w.byName[m.Node]
+		n := ns.byName[m.Node]
 		n.image = n.disk.clone()
 	}
-	w.after(w.upTo(length), func() {
-		if !w.faulty {
+	ns.after(ns.upTo(length), func() {
+		if !ns.active {
 			return
 		}
-		w.powerCut([]*node{late}, length)
+		ns.powerCut([]*node{late}, length)
 		for _, m := range members {
-			if n := w.byName[m.Node]; n != late && !n.destroyed {
-				w.swapDisk(n, w.oldOrScarred(n), length)
+			if n := ns.byName[m.Node]; n != late && !n.destroyed {
+				ns.swapDisk(n, ns.oldOrScarred(n), length)
 			}
 		}
 	})
@@ -50,26 +50,26 @@ func (w *world) outvoteLateNode(_ *node, length time.Duration) {
 
 // giveUpRack leaves a rack dark after a power cut, and has the operator go on without it.
 // That is n's rack, or more often that of a head.
-func (w *world) giveUpRack(n *node, length time.Duration) {
-	if members := pick(w.random, w.shards...).config.Members; len(members) > 0 && w.chance(0.7) {
-		n = w.byName[members[0].Node]
+func (ns *nemesis) giveUpRack(n *node, length time.Duration) {
+	if members := pick(ns.random, ns.shards...).config.Members; len(members) > 0 && ns.chance(0.7) {
+		n = ns.byName[members[0].Node]
 	}
-	rack := slices.DeleteFunc(slices.Clone(w.nodes), func(other *node) bool { return other.rack != n.rack })
-	if len(rack) == len(w.nodes) {
+	rack := slices.DeleteFunc(slices.Clone(ns.nodes), func(other *node) bool { return other.rack != n.rack })
+	if len(rack) == len(ns.nodes) {
 		rack = []*node{n}
 	}
 	// The rack's heads are left with writes that no other member has.
 	for _, dark := range rack {
-		dark.isolation = dark.isolation.extended(w.now, tick)
+		dark.isolation = dark.isolation.extended(ns.now, tick)
 		for _, r := range dark.latest.replicas {
-			w.sendWrite(r.shard, dark, r.shard.newRequest())
+			ns.application.sendWrite(r.shard, dark, r.shard.newRequest())
 		}
 	}
-	w.after(2*w.hop+w.sync+w.upTo(tick), func() { w.powerCut(rack, length) })
+	ns.after(2*ns.hop+ns.sync+ns.upTo(tick), func() { ns.powerCut(rack, length) })
 	for range 12 {
-		w.after(length+w.upTo(w.faultLength+w.faultTime/4), func() {
+		ns.after(length+ns.upTo(ns.faultLength+ns.faultTime/4), func() {
 			for _, dark := range rack {
-				w.recoverWithout(dark)
+				ns.operator.recoverWithout(dark)
 			}
 		})
 	}
@@ -77,15 +77,15 @@ func (w *world) giveUpRack(n *node, length time.Duration) {
 
 // recoverWithout gives the order if the risk does not come true, which is when
 // the contract would cover the loss of n's disk.
-func (w *world) recoverWithout(n *node) {
-	w.order(func(p *plan.Planner) (*state.Change, error) {
-		shards := w.shardsOf(n)
-		if !w.covers(n, shards) {
+func (op *operator) recoverWithout(n *node) {
+	op.service.order(func(p *plan.Planner) (*state.Change, error) {
+		shards := op.shardsOf(n)
+		if !op.nemesis.covers(n, shards) {
 			return nil, nil
 		}
 		change := unlessRefused(p.Commands.RecoverWithout([]string{string(n.name)}))
 		if change != nil {
-			w.countLoss(n, shards)
+			op.nemesis.countLoss(n, shards)
 		}
 		return change, nil
 	})
@@ -109,37 +109,37 @@ func (s *shard) forgetLeftOut(n *node) {
 }
 
 // observeRecord follows the operator's orders and the alarms. It runs before s.config changes.
-func (w *world) observeRecord(r *state.ShardRecord) {
-	s := w.shards[r.Config.Shard]
-	if w.trace != nil && (len(r.Rifts) > 0 || r.Config.Recovery != nil) {
-		w.logf("shard %d has the rifts %v, the alarms %v, the evidence %v, and the words %v %v for %v", s.id, r.Rifts, r.Alarms, r.Evidence, r.AcceptLoss, r.Without, r.Reach)
+func (au *auditor) observeRecord(r *state.ShardRecord) {
+	s := au.shards[r.Config.Shard]
+	if au.trace != nil && (len(r.Rifts) > 0 || r.Config.Recovery != nil) {
+		au.logf("shard %d has the rifts %v, the alarms %v, the evidence %v, and the words %v %v for %v", s.id, r.Rifts, r.Alarms, r.Evidence, r.AcceptLoss, r.Without, r.Reach)
 	}
 	for _, name := range r.Without {
-		if n := w.byName[name]; !slices.Contains(s.givenUp, n) {
+		if n := au.byName[name]; !slices.Contains(s.givenUp, n) {
 			s.givenUp = append(s.givenUp, n)
 		}
 	}
 	if now, was := r.Config.Recovery, s.config.Recovery; now != nil && now.Assembly != nil && (was == nil || was.Assembly == nil) {
-		if s.forced = s.forced || w.restsOnWord(r); s.forced || !w.hasSurvivor(s, r) {
+		if s.forced = s.forced || au.restsOnWord(r); s.forced || !au.hasSurvivor(s, r) {
 			s.noteDoubt(r)
 		}
-		if w.noteLeftOut(s, r); s.beyond {
-			w.followAssembly(s, r)
+		if au.noteLeftOut(s, r); s.beyond {
+			au.followAssembly(s, r)
 		}
 	}
 	if s.beyond && r.Config.Epoch == 0 && s.committed() > 0 {
-		w.followSecondAdding(s, *r)
+		au.followSecondAdding(s, *r)
 	}
-	w.observeEvidence(s, r)
+	au.observeEvidence(s, r)
 	for _, a := range r.Alarms {
-		n := w.byName[a.Node]
+		n := au.byName[a.Node]
 		if !slices.Contains(s.alarms, a.Write) && !s.hasCause(a) {
-			w.failf("%s has a false alarm for shard %d: %s", n.name, s.id, a.Reason)
+			au.failf("%s has a false alarm for shard %d: %s", n.name, s.id, a.Reason)
 		}
 		if a.Discard {
 			s.forgetLeftOut(n)
 		} else {
-			w.answerAlarm(s, n)
+			au.operator.answerAlarm(s, n)
 		}
 	}
 	s.alarms = s.alarms[:0]
@@ -179,20 +179,20 @@ func (s *shard) hasCommitted(at cluster.Position) bool {
 }
 
 // answerAlarm has the operator discard a kept copy in a while.
-func (w *world) answerAlarm(s *shard, n *node) {
-	w.after(w.upTo(2*w.faultLength)+w.alarmTime, func() {
-		w.order(func(p *plan.Planner) (*state.Change, error) {
+func (op *operator) answerAlarm(s *shard, n *node) {
+	op.after(op.upTo(2*op.faultLength)+op.alarmTime, func() {
+		op.service.order(func(p *plan.Planner) (*state.Change, error) {
 			if !slices.Contains(p.Status.Explain(s.id).KeptBy, n.name) {
 				return nil, nil
 			}
-			if w.faulty && !s.beyond && !s.tolerates(n, &w.settings) {
+			if op.nemesis.active && !s.beyond && !s.tolerates(n, &op.settings) {
 				return nil, errors.New("the chain cannot spare the copy yet")
 			}
 			change, err := p.Commands.Discard(n.name, &s.id)
 			if err == nil {
-				w.counts[KeptCopies]++
+				op.counts[KeptCopies]++
 				n.noteDismissed(s)
-				if !w.whole(s) {
+				if !op.whole(s) {
 					s.losses = s.with(n)
 				}
 			}
@@ -202,11 +202,11 @@ func (w *world) answerAlarm(s *shard, n *node) {
 }
 
 // noteLeftOut looks at the disks of the nodes that an assembly does without. For all that the service can tell, any write past its end was acknowledged.
-func (w *world) noteLeftOut(s *shard, r *state.ShardRecord) {
+func (au *auditor) noteLeftOut(s *shard, r *state.ShardRecord) {
 	table, end := r.Config.Recovery.Assembly.Table, r.Config.Recovery.Assembly.End
 	for _, name := range r.Without {
-		n := w.byName[name]
-		w.counts[LateNodes]++
+		n := au.byName[name]
+		au.counts[LateNodes]++
 		// This recovery may have taken in what an earlier one left out.
 		s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool { return l.node == n && l.at.Seq <= end.Seq && table.Has(l.at) })
 		stored := n.disk.copyOf(s)

@@ -27,7 +27,7 @@ func (s script) outvote(index int) (late *node) {
 	}
 	for i, n := range members {
 		if i != index {
-			s.require(s.swapDisk(n, n.image, tick), "the script goes beyond the contract")
+			s.require(s.nemesis.swapDisk(n, n.image, tick), "the script goes beyond the contract")
 		}
 	}
 	return members[index]
@@ -39,7 +39,7 @@ func (s script) leaveOutWrite(order func(*plan.Planner, *node) (*state.Change, e
 	s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
 	lost = s.position(s.committed())
 	s.history, s.missing, s.givenUp = s.history[:s.committed()-1], 1, []*node{late}
-	s.order(func(p *plan.Planner) (*state.Change, error) { return order(p, late) })
+	s.service.order(func(p *plan.Planner) (*state.Change, error) { return order(p, late) })
 	s.runFor(30 * time.Second)
 	return late, lost
 }
@@ -84,9 +84,9 @@ func TestLateNodeKeepsAnAcknowledgedWriteThatWasLeftOut(t *testing.T) {
 					late, lost := s.leaveOutWrite(order)
 					for round := range 3 {
 						s.write()
-						s.depose()
-						s.elect()
-						s.outage(late, true, tick)
+						s.service.depose()
+						s.service.elect()
+						s.nemesis.outage(late, true, tick)
 						if round == 2 {
 							// After damage to its log a folder keeps its entries, but lists no earlier run.
 							late.disk.runs = nil
@@ -111,7 +111,7 @@ func TestAKeptCopyIsNotDiscardedWhileItMayBeTheLast(t *testing.T) {
 		s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
 		members := s.members()
 		for _, n := range members {
-			s.outage(n, true, 20*time.Second)
+			s.nemesis.outage(n, true, 20*time.Second)
 		}
 		s.runFor(15 * time.Second)
 		_, err := s.service.leader.planner.Commands.Discard(late.name, nil)
@@ -125,11 +125,11 @@ func TestLateNodeThatComesDuringTheRecoveryLosesNothing(t *testing.T) {
 		late := s.outvote(2)
 		s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
 		claims := s.hold(func(e envelope) bool { return e.report != nil && e.report.Assembled })
-		s.order(func(p *plan.Planner) (*state.Change, error) {
+		s.service.order(func(p *plan.Planner) (*state.Change, error) {
 			return p.Commands.RecoverWithout([]string{string(late.name)})
 		})
 		s.await("the assembly", func() bool { return len(claims.deliveries) > 0 })
-		s.tap = nil
+		s.network.tap = nil
 		s.start(late)
 		s.await("a whole chain", func() bool { return s.unsettled() == nil })
 		s.require(s.counter(s.replicaAt(s.members()[0]).applied.Seq) == 4 && s.counts[KeptCopies] == 0, "the late node's write was not taken in")
@@ -151,12 +151,12 @@ func TestADiscardOutlastsARegistrationThatIsAheadOfItsReports(t *testing.T) {
 	play(t, 3, 3, func(s script) {
 		late := s.keepWrite()
 		news := s.hold(func(e envelope) bool { return e.delta != nil && e.to == late })
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Discard(late.name, nil) })
+		s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Discard(late.name, nil) })
 		s.await("the order", func() bool { return len(s.config.Discard) > 0 })
 		leader := s.service.leader
 		s.require(leader.planner.Register(s.now+leader.skew, late.latest.registration()) == nil, "the node cannot register again")
 		if change := leader.planner.Plan(s.now + leader.skew); change != nil {
-			s.commitChange(change)
+			s.service.commitChange(change)
 		}
 		s.require(len(s.config.Discard) == 1, "the order is forgotten while the copy is still there")
 		s.release(news)
@@ -170,8 +170,8 @@ func TestALeftOutWriteGoesWithItsDisk(t *testing.T) {
 		s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
 		s.history, s.missing, s.losses = s.history[:s.committed()-1], 0, nil
 		// No process starts between the two losses of the disk.
-		s.require(s.swapDisk(late, late.disk.clone(), forever), "the script goes beyond the contract")
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.RecoverWithout([]string{late.rack}) })
+		s.require(s.nemesis.swapDisk(late, late.disk.clone(), forever), "the script goes beyond the contract")
+		s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.RecoverWithout([]string{late.rack}) })
 		s.runFor(30 * time.Second)
 		s.require(len(s.leftOut) == 1, "no write is left out")
 		s.wipe(late)

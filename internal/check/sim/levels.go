@@ -25,31 +25,31 @@ func (p *process) noticeLevels() {
 }
 
 // observeLevels follows a change to a state that had these levels before it.
-func (w *world) observeLevels(before release.Levels, change *state.Change) {
-	now := w.service.state.Levels()
+func (au *auditor) observeLevels(before release.Levels, change *state.Change) {
+	now := au.service.state.Levels()
 	if !now.Covers(before) || now.InForce > now.Pinned {
-		w.failf("the service goes from the levels %+v to %+v", before, now)
+		au.failf("the service goes from the levels %+v to %+v", before, now)
 	}
 	if change.Format > state.Format+int(now.Pinned) {
-		w.failf("a change has format %d, at which a member of level %d would stop", change.Format, now.Pinned)
+		au.failf("a change has format %d, at which a member of level %d would stop", change.Format, now.Pinned)
 	}
 	if now != before {
-		w.logf("the service has the levels %+v", now)
-		for _, n := range w.nodes {
+		au.logf("the service has the levels %+v", now)
+		for _, n := range au.nodes {
 			if s := n.latest.session; s != nil {
 				s.levelsDue = true
 			}
 		}
 	}
 	if now.InForce > before.InForce && before.Pinned == now.Pinned {
-		w.counts[Upgrades]++
+		au.counts[Upgrades]++
 	}
-	w.everLevels = w.everLevels.Join(now)
+	au.everLevels = au.everLevels.Join(now)
 }
 
 // checkLevelInUse sees that a head uses the level that it has been given, and none that was never in force.
 func (d *database) checkLevelInUse(at cluster.Position, level release.Level) {
-	if level < d.levelTaken || level > d.everLevels.InForce {
+	if level < d.levelTaken || level > d.auditor.everLevels.InForce {
 		d.failf("%v makes %v of shard %d at level %d, with the levels %+v", d.peer, at, d.shard.id, level, d.node.disk.levels)
 	}
 }

@@ -15,20 +15,20 @@ func TestARebuildJudgesADatabaseByTheTablesOfAllCopies(t *testing.T) {
 			n.image = n.disk.clone()
 		}
 		old, first := s.position(s.committed()), s.config.Epoch
-		s.outage(s.members()[2], false, tick)
+		s.nemesis.outage(s.members()[2], false, tick)
 		s.await("a new chain", func() bool { return s.config.Epoch > first && s.unsettled() == nil })
 		s.writeAbsorbed(2)
 		s.write()
 		s.runFor(tick)
 		stranded := s.members()[0]
-		s.isolate(stranded, time.Second)
+		s.nemesis.isolate(stranded, time.Second)
 		s.propose(stranded)
 		s.evicted(stranded)
 		s.runFor(tick)
 		full, behind := s.members()[0], s.members()[1]
 		s.loseEverything(false)
-		s.forgetMemos()
-		s.replaceDisk(full, full.image)
+		s.disaster.forgetMemos()
+		s.nemesis.replaceDisk(full, full.image)
 		s.losses = s.with(full)
 		// It is as a joiner that has yet to fill its gap.
 		stored := behind.disk.copyOf(s.shard)
@@ -38,7 +38,7 @@ func TestARebuildJudgesADatabaseByTheTablesOfAllCopies(t *testing.T) {
 			s.start(n)
 		}
 		s.runFor(2 * time.Second)
-		s.operate()
+		s.disaster.operate()
 		s.settle()
 	})
 }

@@ -144,7 +144,7 @@ func (r *replica) runCheck(check *store.Check) {
 		gap = gap || !whole
 		if check.Refillable && len(parts) > 0 {
 			// It stays empty until something needs it.
-			if !r.faulty && !r.thaw(r.shard) {
+			if !r.nemesis.active && !r.operator.thaw(r.shard) {
 				r.backUp(r.shard)
 			}
 			return

@@ -25,19 +25,22 @@ import (
 
 // moves is the truth about them.
 type moves struct {
+	*world
 	// partitions has all shards'.
 	partitions [][]byte
 	// released has the state before each release that any head has executed.
 	released map[[2]uint64]*modelState
 }
 
-func (w *world) startMoves() {
-	w.after(w.upTo(w.faultTime/pick[time.Duration](w.random, 1, 8, 8, 8)), w.addShards)
-	w.keepMoving()
+func (mv *moves) startMoves() {
+	mv.after(mv.upTo(mv.faultTime/pick[time.Duration](mv.random, 1, 8, 8, 8)), mv.addShards)
+	mv.keepMoving()
 }
 
-func (w *world) addShards() {
-	w.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.AddShards(w.cluster.Shards + w.added) })
+func (mv *moves) addShards() {
+	mv.service.order(func(p *plan.Planner) (*state.Change, error) {
+		return p.Commands.AddShards(mv.cluster.Shards + mv.added)
+	})
 }
 
 // growTo follows the service when it first publishes a shard.
@@ -50,15 +53,15 @@ func (w *world) growTo(id cluster.ShardID) {
 	}
 }
 
-func (w *world) keepMoving() {
-	if !w.faulty {
+func (mv *moves) keepMoving() {
+	if !mv.nemesis.active {
 		return
 	}
-	w.after(w.upTo(2*w.moveGap), w.keepMoving)
-	h := cluster.HashOfBytes(w.preferClosed(pick(w.random, w.partitions...)))
-	s := w.ownerOf(h)
-	around := cluster.Owners{Founders: w.cluster.Shards, Moved: s.config.Ranges}.At(h).HashRange
-	for _, founder := range w.shards[:w.cluster.Shards] {
+	mv.after(mv.upTo(2*mv.moveGap), mv.keepMoving)
+	h := cluster.HashOfBytes(mv.operator.preferClosed(pick(mv.random, mv.partitions...)))
+	s := mv.ownerOf(h)
+	around := cluster.Owners{Founders: mv.cluster.Shards, Moved: s.config.Ranges}.At(h).HashRange
+	for _, founder := range mv.shards[:mv.cluster.Shards] {
 		if stays := cluster.HashOfBytes(founder.partitions[0]); stays == h {
 			return
 		} else if stays < h {
@@ -67,34 +70,34 @@ func (w *world) keepMoving() {
 			around.Last = min(around.Last, stays-1)
 		}
 	}
-	part := cluster.Ownership{HashRange: pick(w.random, h.Alone(), around, around, cluster.HashRange{First: around.First, Last: h}), Shard: pick(w.random, w.shards...).id}
+	part := cluster.Ownership{HashRange: pick(mv.random, h.Alone(), around, around, cluster.HashRange{First: around.First, Last: h}), Shard: pick(mv.random, mv.shards...).id}
 	if part.Shard == s.id {
-		part.Shard = (s.id + 1) % cluster.ShardID(len(w.shards))
+		part.Shard = (s.id + 1) % cluster.ShardID(len(mv.shards))
 	}
-	switch w.random.IntN(20) {
+	switch mv.random.IntN(20) {
 	case 0:
-		w.orderMove(s, server.MoveOrder{Cancel: true})
+		mv.orderMove(s, server.MoveOrder{Cancel: true})
 	case 1:
-		w.orderMove(pick(w.random, w.shards...), server.MoveOrder{OpenLost: true})
+		mv.orderMove(pick(mv.random, mv.shards...), server.MoveOrder{OpenLost: true})
 	default:
-		if w.orderMove(s, server.MoveOrder{Begin: &part}); w.chance(w.cancelling) {
-			w.changeMind(s, &part)
+		if mv.orderMove(s, server.MoveOrder{Begin: &part}); mv.chance(mv.cancelling) {
+			mv.changeMind(s, &part)
 		}
 	}
 }
 
 // changeMind cancels a move at any of its steps, and may order it again while the messages of the first are on their way.
-func (w *world) changeMind(s *shard, part *cluster.Ownership) {
-	w.after(w.upTo(pick[time.Duration](w.random, 10, 40)*(w.hop+w.sync)), func() {
-		if w.post(s, moveCommand(s, server.MoveOrder{Cancel: true})); w.chance(0.5) {
-			w.post(s, moveCommand(s, server.MoveOrder{Begin: part}))
+func (mv *moves) changeMind(s *shard, part *cluster.Ownership) {
+	mv.after(mv.upTo(pick[time.Duration](mv.random, 10, 40)*(mv.hop+mv.sync)), func() {
+		if mv.operator.post(s, moveCommand(s, server.MoveOrder{Cancel: true})); mv.chance(0.5) {
+			mv.operator.post(s, moveCommand(s, server.MoveOrder{Begin: part}))
 		}
 	})
 }
 
-func (w *world) orderMove(s *shard, order server.MoveOrder) {
+func (mv *moves) orderMove(s *shard, order server.MoveOrder) {
 	if len(s.heads) > 0 {
-		w.command(w.drawHead(s), moveCommand(s, order))
+		mv.operator.command(mv.drawHead(s), moveCommand(s, order))
 	}
 }
 
@@ -123,7 +126,7 @@ func (w *world) ownedIn(s *shard, in *modelState) [][]byte {
 	if w.moveGap == 0 {
 		return s.partitions
 	}
-	return slices.DeleteFunc(slices.Clone(w.partitions), func(p []byte) bool { return !w.owns(s, in, cluster.HashOfBytes(p)) })
+	return slices.DeleteFunc(slices.Clone(w.moves.partitions), func(p []byte) bool { return !w.owns(s, in, cluster.HashOfBytes(p)) })
 }
 
 func (w *world) hasLostHistory() bool {
@@ -207,14 +210,14 @@ func (d *database) followMove(s *modelState, m *move.Message) {
 		if d.ordered != (cluster.Ownership{HashRange: m.HashRange, Shard: m.To}) {
 			d.failf("%v releases %v of shard %d, although that move was cancelled or never ordered", d.peer, m.HashRange, d.shard.id)
 		}
-		if s.frozen || d.released[name] != nil {
+		if s.frozen || d.moves.released[name] != nil {
 			d.failf("%v releases %v of shard %d in a freeze, or twice", d.peer, m.HashRange, d.shard.id)
 		}
-		d.released[name] = new(*s)
-		d.replaceRange(s, m.HashRange, m.To, new(modelState))
+		d.moves.released[name] = new(*s)
+		d.moves.replaceRange(s, m.HashRange, m.To, new(modelState))
 	case move.Acquire, move.Reclaim:
-		d.replaceRange(s, m.HashRange, d.shard.id, d.released[name])
-		s.version = max(s.version, d.released[name].version)
+		d.moves.replaceRange(s, m.HashRange, d.shard.id, d.moves.released[name])
+		s.version = max(s.version, d.moves.released[name].version)
 		if d.counts[MovedRanges]++; len(m.Pending) > 0 {
 			d.counts[MovedHolds]++
 		}
@@ -224,12 +227,12 @@ func (d *database) followMove(s *modelState, m *move.Message) {
 	case move.Yield:
 		if len((cluster.Owners{Founders: d.cluster.Shards, Moved: s.ranges}).RangesOf(d.shard.id, m.HashRange)) > 0 {
 			d.mustHaveLost(m)
-			d.replaceRange(s, m.HashRange, m.To, new(modelState))
+			d.moves.replaceRange(s, m.HashRange, m.To, new(modelState))
 		}
 	case move.Claim:
 		if !d.owns(d.shard, s, m.First) {
 			d.mustHaveLost(m)
-			d.replaceRange(s, m.HashRange, d.shard.id, new(modelState))
+			d.moves.replaceRange(s, m.HashRange, d.shard.id, new(modelState))
 		}
 	case move.Surveyed:
 		s.surveyed = m.Doubt
@@ -244,19 +247,19 @@ func (d *database) mustHaveLost(m *move.Message) {
 }
 
 // replaceRange gives s the partitions and IDs that another state has in a range.
-func (w *world) replaceRange(s *modelState, r cluster.HashRange, owner cluster.ShardID, from *modelState) {
+func (mv *moves) replaceRange(s *modelState, r cluster.HashRange, owner cluster.ShardID, from *modelState) {
 	s.ranges = s.ranges.With(cluster.Ownership{HashRange: r, Shard: owner})
-	for _, p := range w.partitions {
+	for _, p := range mv.partitions {
 		if r.Has(cluster.HashOfBytes(p)) {
 			s.setPartition(p, from.partitions[string(p)])
 			s.settled = with(s.settled, string(p), from.settled[string(p)])
 			s.applied = with(s.applied, string(p), from.applied[string(p)])
 			if s.doors = with(s.doors, string(p), from.doors[string(p)]); from.isClosed(p) {
-				w.counts[MovedLocks]++
+				mv.counts[MovedLocks]++
 			}
 		}
 	}
-	for i, request := range w.shards[0].requests {
+	for i, request := range mv.shards[0].requests {
 		if id := requestID(i + 1); s.lastUse(id) != from.lastUse(id) && r.Has(cluster.HashOfBytes(request.Partition)) {
 			s.setVerdict(id, from.lastUse(id))
 		}
@@ -264,34 +267,34 @@ func (w *world) replaceRange(s *modelState, r cluster.HashRange, owner cluster.S
 }
 
 // checkOwners follows each commit that changes a shard's ranges, ends its doubt or opens an epoch.
-func (w *world) checkOwners() {
-	for _, p := range w.partitions {
-		owners := slices.DeleteFunc(slices.Clone(w.shards), func(s *shard) bool {
+func (mv *moves) checkOwners() {
+	for _, p := range mv.partitions {
+		owners := slices.DeleteFunc(slices.Clone(mv.shards), func(s *shard) bool {
 			doubted := s.config.Doubt != 0 && s.config.Doubt != s.newest().surveyed
 			// A shard that a rebuild has not heard of comes back only with another rebuild, and so in doubt.
-			forgotten := s.config.Count == 0 && int(s.id) >= w.cluster.Shards
-			return doubted || forgotten || !w.owns(s, s.newest(), cluster.HashOfBytes(p))
+			forgotten := s.config.Count == 0 && int(s.id) >= mv.cluster.Shards
+			return doubted || forgotten || !mv.owns(s, s.newest(), cluster.HashOfBytes(p))
 		})
 		if len(owners) > 1 {
-			w.failf("shards %d and %d both own %s", owners[0].id, owners[1].id, p)
+			mv.failf("shards %d and %d both own %s", owners[0].id, owners[1].id, p)
 		}
 	}
 }
 
 // unsettledMove returns a reason why moves are not yet at rest. All chains must be whole.
-func (w *world) unsettledMove() error {
-	if w.moveGap == 0 {
+func (mv *moves) unsettledMove() error {
+	if mv.moveGap == 0 {
 		return nil
 	}
-	for _, s := range w.shards {
-		head := w.process(s.config.Members[0].Peer).replica(s.id)
+	for _, s := range mv.shards {
+		head := mv.process(s.config.Members[0].Peer).replica(s.id)
 		if status := head.db.MoveStatus(); status.Sending != nil || status.Receiving != nil || status.Erasing || status.Surveying {
-			return &shardError{w, s, errMoving}
+			return &shardError{mv.world, s, errMoving}
 		}
 	}
-	for _, p := range w.partitions {
+	for _, p := range mv.partitions {
 		h := cluster.HashOfBytes(p)
-		if s := w.ownerOf(h); !w.owns(s, s.newest(), h) {
+		if s := mv.ownerOf(h); !mv.owns(s, s.newest(), h) {
 			return fmt.Errorf("no shard owns %s", p)
 		}
 	}
@@ -299,14 +302,14 @@ func (w *world) unsettledMove() error {
 }
 
 // openLostRanges is the operator's part, once the faults have stopped. A shard that opens one without a loss fails the run.
-func (w *world) openLostRanges() {
+func (mv *moves) openLostRanges() {
 	ownerless := func(p []byte) bool {
-		s := w.shardOf(p)
-		return !w.owns(s, s.newest(), cluster.HashOfBytes(p))
+		s := mv.shardOf(p)
+		return !mv.owns(s, s.newest(), cluster.HashOfBytes(p))
 	}
-	if w.moveGap > 0 && slices.ContainsFunc(w.partitions, ownerless) {
-		for _, s := range w.shards {
-			w.orderMove(s, server.MoveOrder{OpenLost: true})
+	if mv.moveGap > 0 && slices.ContainsFunc(mv.partitions, ownerless) {
+		for _, s := range mv.shards {
+			mv.orderMove(s, server.MoveOrder{OpenLost: true})
 		}
 	}
 }

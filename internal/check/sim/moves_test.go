@@ -29,27 +29,27 @@ func (s script) loseAmidMove(losers []cluster.ShardID, imageAt, cutAt int) {
 	commits := func() int { return int(s.committed() + s.shards[1].committed()) }
 	s.write()
 	start, end := commits(), s.now+8*tick
-	s.orderMove(s.shard, server.MoveOrder{Begin: &cluster.Ownership{HashRange: cluster.HashOfBytes(s.shard.partitions[1]).Alone(), Shard: 1}})
+	s.moves.orderMove(s.shard, server.MoveOrder{Begin: &cluster.Ownership{HashRange: cluster.HashOfBytes(s.shard.partitions[1]).Alone(), Shard: 1}})
 	s.await("the step of the images", func() bool { return commits() >= start+imageAt || s.now > end })
 	for _, n := range s.nodes {
 		n.image = n.disk.clone()
 	}
 	s.await("the step of the power cut", func() bool { return commits() >= start+cutAt || s.now > end })
 	s.shards[0].beyond, s.shards[1].beyond = true, true
-	s.failService(nil, tick)
+	s.nemesis.failService(nil, tick)
 	for _, n := range s.nodes {
-		s.outage(n, true, tick)
+		s.nemesis.outage(n, true, tick)
 		mixed := n.disk.clone()
 		for i, c := range mixed.copies {
 			if slices.Contains(losers, c.shard.id) {
 				mixed.copies[i] = n.image.copyOf(c.shard)
 			}
 		}
-		s.replaceDisk(n, mixed)
+		s.nemesis.replaceDisk(n, mixed)
 	}
-	s.forceRecoveries()
+	s.operator.forceRecoveries()
 	s.settle()
-	s.auditReplicas()
+	s.auditor.auditReplicas()
 }
 
 // Each order to open lost ranges makes every shard ask the source, more often than the target can answer that.
@@ -60,7 +60,7 @@ func TestASourceTakesItsRangeBackAmidSurveys(t *testing.T) {
 			playWith(t, movingSettings(3, 3, 6), func(s script) {
 				var insist func()
 				insist = func() {
-					s.openLostRanges()
+					s.moves.openLostRanges()
 					s.after(2*ms, insist)
 				}
 				insist()

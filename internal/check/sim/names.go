@@ -14,7 +14,6 @@ const namesInUse = 4
 // names is what those clients have done.
 type names struct {
 	lostIDs
-	reused []reusedName
 	// latestBegan has the highest beginning that a call has been sent with, for each name's first request.
 	latestBegan map[*wire.Request]int64
 	// latestFence is past every call that a departure or an upgrade may have made a shard forget. It is one for all, since it moves with their ranges.
@@ -29,75 +28,75 @@ type reusedName struct {
 
 func (n reusedName) first() *wire.Request { return n.shard.request(n.id) }
 
-func (w *world) keepUsingNames() {
-	if !w.faulty {
+func (app *application) keepUsingNames() {
+	if !app.nemesis.active {
 		return
 	}
-	w.after(w.upTo(2*w.nameGap), w.keepUsingNames)
-	if len(w.reused) < namesInUse {
-		s := pick(w.random, w.shards...)
+	app.after(app.upTo(2*app.nameGap), app.keepUsingNames)
+	if len(app.reused) < namesInUse {
+		s := pick(app.random, app.shards...)
 		name := reusedName{s, s.newRequest()}
-		name.first().Partition, w.reused = w.drawPartition(s), append(w.reused, name)
-		*name.first() = *w.drawCallWith(name)
-		w.sendAttempts(name, name.first())
+		name.first().Partition, app.reused = app.drawPartition(s), append(app.reused, name)
+		*name.first() = *app.drawCallWith(name)
+		app.sendAttempts(name, name.first())
 		return
 	}
-	switch name := pick(w.random, w.reused...); w.random.IntN(16) {
+	switch name := pick(app.random, app.reused...); app.random.IntN(16) {
 	case 0:
-		w.forget(name)
+		app.forget(name)
 	case 1:
-		w.forget(reusedName{name.shard, requestID(1 + w.random.IntN(len(name.shard.requests)))})
+		app.forget(reusedName{name.shard, requestID(1 + app.random.IntN(len(name.shard.requests)))})
 	default:
-		w.sendAttempts(name, w.drawCallWith(name))
+		app.sendAttempts(name, app.drawCallWith(name))
 	}
 }
 
 // drawCallWith returns a new call, from a client whose clock may be wrong.
-func (w *world) drawCallWith(name reusedName) *wire.Request {
-	r := &wire.Request{Kind: pick(w.random, wire.KindCommit, wire.KindUpdate, wire.KindUpdate), Partition: name.first().Partition, Name: name.first().Name}
+func (app *application) drawCallWith(name reusedName) *wire.Request {
+	r := &wire.Request{Kind: pick(app.random, wire.KindCommit, wire.KindUpdate, wire.KindUpdate), Partition: name.first().Partition, Name: name.first().Name}
 	switch {
-	case w.chance(w.spanning):
-		w.drawSpanning(r)
-	case w.chance(0.3):
-		w.drawTransaction(w.drawSeen(w.shardOf(r.Partition), r.Partition)).encodeInto(r)
+	case app.chance(app.spanning):
+		app.drawSpanning(r)
+	case app.chance(0.3):
+		app.drawTransaction(app.drawSeen(app.shardOf(r.Partition), r.Partition)).encodeInto(r)
 	default:
 		ops(add(mint, -1), add(gold(0), 1)).encodeInto(r)
 	}
-	if w.chance(0.03) {
+	if app.chance(0.03) {
 		return r
 	}
-	wrong := pick(w.random, 0, 0, 0, pick(w.random, -2*time.Second, -300*ms, 300*ms, 2*time.Second, 59*time.Second, 61*time.Second))
-	r.Began, r.Undated = int64(w.trueTime())+wrong.Milliseconds(), w.chance(0.1)
-	r.Keep = pick[int64](w.random, 1, 1, wire.LeastKeep, w.drawLongKeep())
+	wrong := pick(app.random, 0, 0, 0, pick(app.random, -2*time.Second, -300*ms, 300*ms, 2*time.Second, 59*time.Second, 61*time.Second))
+	r.Began, r.Undated = int64(app.trueTime())+wrong.Milliseconds(), app.chance(0.1)
+	r.Keep = pick[int64](app.random, 1, 1, wire.LeastKeep, app.drawLongKeep())
 	return r
 }
 
-func (w *world) drawLongKeep() int64 {
-	return pick(w.random, 0, 1500, 2500, 48*time.Hour.Milliseconds())
+func (app *application) drawLongKeep() int64 {
+	return pick(app.random, 0, 1500, 2500, 48*time.Hour.Milliseconds())
 }
 
 // sendAttempts sends a call now, and again or as a resolve at any later time, with any keep.
-func (w *world) sendAttempts(name reusedName, call *wire.Request) {
-	w.sendAttempt(name, *call)
-	for range w.random.IntN(4) {
+func (app *application) sendAttempts(name reusedName, call *wire.Request) {
+	app.sendAttempt(name, *call)
+	for range app.random.IntN(4) {
 		again := *call
-		if !call.Kind.EditsID() && w.chance(0.2) {
+		if !call.Kind.EditsID() && app.chance(0.2) {
 			again.Kind, again.Spans, again.Guards, again.Ops = wire.KindResolve, false, nil, nil
 		}
-		if !call.Kind.EditsID() && call.Began != 0 && w.chance(0.2) {
-			again.Keep = pick(w.random, 1, w.drawLongKeep())
+		if !call.Kind.EditsID() && call.Began != 0 && app.chance(0.2) {
+			again.Keep = pick(app.random, 1, app.drawLongKeep())
 		}
-		w.after(w.upTo(pick(w.random, 4*w.hop, time.Second, 3*time.Second, w.faultTime)), func() { w.sendAttempt(name, again) })
+		app.after(app.upTo(pick(app.random, 4*app.hop, time.Second, 3*time.Second, app.faultTime)), func() { app.sendAttempt(name, again) })
 	}
 }
 
-func (w *world) sendAttempt(name reusedName, r wire.Request) {
+func (app *application) sendAttempt(name reusedName, r wire.Request) {
 	if r.Undated {
-		r.Began = int64(w.trueTime())
+		r.Began = int64(app.trueTime())
 	}
-	w.latestBegan[name.first()] = max(w.latestBegan[name.first()], r.Began, name.first().Began)
-	if s := w.shardOf(r.Partition); w.faulty && len(s.heads) > 0 {
-		w.send(s, w.drawHead(s), name.id, &r)
+	app.latestBegan[name.first()] = max(app.latestBegan[name.first()], r.Began, name.first().Began)
+	if s := app.shardOf(r.Partition); app.nemesis.active && len(s.heads) > 0 {
+		app.send(s, app.drawHead(s), name.id, &r)
 	}
 }
 
@@ -106,15 +105,15 @@ func (r *replica) beginAgain(a *attempt, reply []byte) {
 	if at := wire.BeginAt(reply); at != 0 && r.chance(0.25) {
 		call := *a.request
 		call.Began, call.Undated = at, false
-		r.sendAttempts(reusedName{r.shard, a.id}, &call)
+		r.application.sendAttempts(reusedName{r.shard, a.id}, &call)
 	}
 }
 
 // forget does for one ID what `catena forget-ids` does.
-func (w *world) forget(name reusedName) {
+func (app *application) forget(name reusedName) {
 	first := name.first()
-	listed := w.shardOf(first.Partition).newest()
+	listed := app.shardOf(first.Partition).newest()
 	if v := listed.verdict(name.id); v != nil && len(first.Name) > 0 {
-		w.sendAttempts(name, &wire.Request{Kind: wire.KindForgetID, Partition: first.Partition, Name: first.Name, Began: int64(listed.time), Verdict: new(v.row)})
+		app.sendAttempts(name, &wire.Request{Kind: wire.KindForgetID, Partition: first.Partition, Name: first.Name, Began: int64(listed.time), Verdict: new(v.row)})
 	}
 }

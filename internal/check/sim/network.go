@@ -27,10 +27,19 @@ type envelope struct {
 	deliver func()
 }
 
+// network carries the messages between nodes.
+type network struct {
+	*world
+	cuts map[link]period
+	// tap, if not nil, sees each message first, and may take it over by returning true.
+	tap   func(envelope) bool
+	arena []byte
+}
+
 // blocked reports whether the link has been losing everything for at least length.
-func (w *world) blocked(l link, length time.Duration) bool {
-	return l.from.isolation.lasted(w.now, length) || l.to.isolation.lasted(w.now, length) ||
-		len(w.cuts) > 0 && w.cuts[l].lasted(w.now, length)
+func (nw *network) blocked(l link, length time.Duration) bool {
+	return l.from.isolation.lasted(nw.now, length) || l.to.isolation.lasted(nw.now, length) ||
+		len(nw.cuts) > 0 && nw.cuts[l].lasted(nw.now, length)
 }
 
 // process returns the running process that is peer, or nil.
@@ -48,7 +57,7 @@ func (p *process) seemsCut(peer cluster.Peer) bool {
 		return true
 	}
 	return other.dead && p.now >= other.deathKnown || other.pause.lasted(p.now, p.notice) ||
-		p.blocked(link{p.node, other.node}, p.notice) || p.blocked(link{other.node, p.node}, p.notice)
+		p.network.blocked(link{p.node, other.node}, p.notice) || p.network.blocked(link{other.node, p.node}, p.notice)
 }
 
 // peers is the model of a mesh.Mesh.
@@ -65,7 +74,7 @@ func (p peers) SendParts(to cluster.Peer, shard cluster.ShardID, encode func([]b
 // Send keeps the order of the messages on a link, unless they are late.
 func (p peers) Send(to cluster.Peer, id cluster.ShardID, encode func([]byte) []byte) {
 	w, target := p.world, p.world.process(to)
-	data := w.encode(encode)
+	data := w.network.encode(encode)
 	m := p.decode(data)
 	if isLetter(data) {
 		w.counts[Letters]++
@@ -74,7 +83,7 @@ func (p peers) Send(to cluster.Peer, id cluster.ShardID, encode func([]byte) []b
 	} else if w.counts[Messages]++; m.Kind == chain.KindReceipt {
 		w.counts[Receipts]++
 	}
-	lost := target == nil || w.blocked(link{p.node, target.node}, 0) || w.chance(w.loss)
+	lost := target == nil || w.network.blocked(link{p.node, target.node}, 0) || w.chance(w.loss)
 	if w.trace != nil {
 		p.logf("%s shard %d sends %s (lost: %v) %s", p.node.name, id, to.Node, lost, p.describe(data))
 	}
@@ -83,14 +92,14 @@ func (p peers) Send(to cluster.Peer, id cluster.ShardID, encode func([]byte) []b
 	}
 	if lost {
 		// Half of what chance would lose arrives damaged instead.
-		if target == nil || w.blocked(link{p.node, target.node}, 0) || w.counts[Messages]%2 == 0 || !canFlip(m) {
+		if target == nil || w.network.blocked(link{p.node, target.node}, 0) || w.counts[Messages]%2 == 0 || !canFlip(m) {
 			return
 		}
-		data = w.flip(data, m)
+		data = w.network.flip(data, m)
 	}
 	from := p.peer
 	receive := func() { target.receive(from, id, data) }
-	if w.tap != nil && m != nil && w.tap(envelope{link: link{p.node, target.node}, message: m, deliver: func() { target.after(0, receive) }}) {
+	if w.network.tap != nil && m != nil && w.network.tap(envelope{link: link{p.node, target.node}, message: m, deliver: func() { target.after(0, receive) }}) {
 		return
 	}
 	if w.chance(w.doubling) {
@@ -111,20 +120,20 @@ func canFlip(m *chain.Message) bool {
 	return m != nil && len(m.Sums) > 0 && len(m.Payloads[len(m.Payloads)-1]) > 0
 }
 
-func (w *world) flip(data []byte, m *chain.Message) []byte {
-	w.counts[FlippedBits]++
+func (nw *network) flip(data []byte, m *chain.Message) []byte {
+	nw.counts[FlippedBits]++
 	data = slices.Clone(data)
-	data[len(data)-1-w.random.IntN(len(m.Payloads[len(m.Payloads)-1]))] ^= 1 << w.random.IntN(8)
+	data[len(data)-1-nw.random.IntN(len(m.Payloads[len(m.Payloads)-1]))] ^= 1 << nw.random.IntN(8)
 	return data
 }
 
 // encode carves messages out of large blocks, which is far cheaper than an allocation each.
-func (w *world) encode(encode func([]byte) []byte) []byte {
-	if cap(w.arena) < 256 {
-		w.arena = make([]byte, 0, 8<<10)
+func (nw *network) encode(encode func([]byte) []byte) []byte {
+	if cap(nw.arena) < 256 {
+		nw.arena = make([]byte, 0, 8<<10)
 	}
-	data := encode(w.arena)
-	w.arena = data[len(data):]
+	data := encode(nw.arena)
+	nw.arena = data[len(data):]
 	return data
 }
 
@@ -165,7 +174,7 @@ func (p *process) locate(h cluster.Hash) *cluster.Config {
 }
 
 func (p *process) configOf(id cluster.ShardID) *cluster.Config {
-	if !p.faulty || !p.node.deaf.covers(p.now) && p.chance(0.3) {
+	if !p.nemesis.active || !p.node.deaf.covers(p.now) && p.chance(0.3) {
 		p.configs[id] = p.shards[id].config
 	}
 	return p.configs[id]
@@ -178,16 +187,16 @@ func (p *process) receive(from cluster.Peer, id cluster.ShardID, data []byte) {
 	if p.trace != nil {
 		p.logf("%s shard %d gets from %s %s", p.node.name, id, from.Node, p.describe(data))
 	}
-	if p.knows < p.everLevels.InForce && p.decode(data) != nil {
+	if p.knows < p.auditor.everLevels.InForce && p.decode(data) != nil {
 		p.checkPayloads((*process).checkReaches, p.message.Payloads...)
 	}
 	p.set.Deliver(from, id, data, nil)
 }
 
 // resetLink tells the process on l.from, if there is one, that messages may have been lost.
-func (w *world) resetLink(l link) {
+func (nw *network) resetLink(l link) {
 	p, other := l.from.latest, l.to.latest.peer
-	p.after(w.around(w.hop), func() {
+	p.after(nw.around(nw.hop), func() {
 		if p.set != nil {
 			p.set.LinkReset(other)
 		}

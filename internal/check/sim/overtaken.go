@@ -18,14 +18,14 @@ type overtaking struct {
 	undecided map[*node][]cluster.Position
 }
 
-func (w *world) noteUndecided(s *shard, a *cluster.Assembly, seal cluster.Epoch) {
+func (au *auditor) noteUndecided(s *shard, a *cluster.Assembly, seal cluster.Epoch) {
 	if s.assembled = a; !s.forced {
 		return
 	}
 	if s.forcedAt = seal; s.undecided == nil {
 		s.undecided = map[*node][]cluster.Position{}
 	}
-	for _, n := range w.nodes {
+	for _, n := range au.nodes {
 		if stored := n.disk.copyOf(s); stored != nil {
 			for _, e := range stored.log {
 				if e.Epoch != 0 && s.everCommitted[e.Position] == nil {

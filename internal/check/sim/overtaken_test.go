@@ -27,12 +27,12 @@ func TestATailThatCommitsAfterAForcedRecoveryKeepsTheWrite(t *testing.T) {
 				marks := s.hold(func(e envelope) bool { return isKind(e, chain.KindEntries) && e.message.Mark == write.Seq })
 				s.propose(head)
 				s.await("the mark", func() bool { return len(marks.deliveries) > 0 })
-				s.tap = nil
-				s.isolate(tail, 30*time.Second)
-				s.outage(head, true, tick)
-				s.replaceDisk(head, image)
+				s.network.tap = nil
+				s.nemesis.isolate(tail, 30*time.Second)
+				s.nemesis.outage(head, true, tick)
+				s.nemesis.replaceDisk(head, image)
 				s.runFor(5 * time.Second)
-				s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.AcceptLoss(s.id) })
+				s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.AcceptLoss(s.id) })
 				s.evicted(tail)
 				for range laterWrites {
 					s.write()

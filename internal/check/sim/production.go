@@ -26,7 +26,7 @@ func serverDefaults(nodes, shards int) (cluster.Settings, plan.Options, error) {
 
 // electionTime draws how long two followers are without a leader: until the
 // first times out, and for the two votes and the commit that follow.
-func (w *world) electionTime() time.Duration {
-	timeout := group.ElectionTimeout(time.Duration(len(w.nodes)) * membership.TolerancePerNode)
-	return timeout + min(w.upTo(timeout), w.upTo(timeout)) + 3*w.raft
+func (sv *service) electionTime() time.Duration {
+	timeout := group.ElectionTimeout(time.Duration(len(sv.nodes)) * membership.TolerancePerNode)
+	return timeout + min(sv.upTo(timeout), sv.upTo(timeout)) + 3*sv.raft
 }

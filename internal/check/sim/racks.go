@@ -12,26 +12,26 @@ import (
 // checkRacks sees that no chain within one rack is formed, opened or taken for whole in a
 // cluster of three racks. One that is open already may only be suspended. The racks are the true ones of the nodes
 // in the service's map, unless no node that asked for the last rebuild knew of three.
-func (w *world) checkRacks(s *shard, c *cluster.Config) {
-	if w.cluster.MinCopies < 2 || len(c.Members) == 0 {
+func (au *auditor) checkRacks(s *shard, c *cluster.Config) {
+	if au.cluster.MinCopies < 2 || len(c.Members) == 0 {
 		return
 	}
-	rack := w.byName[c.Members[0].Node].rack
-	if slices.ContainsFunc(c.Members, func(m cluster.Member) bool { return w.byName[m.Node].rack != rack }) {
+	rack := au.byName[c.Members[0].Node].rack
+	if slices.ContainsFunc(c.Members, func(m cluster.Member) bool { return au.byName[m.Node].rack != rack }) {
 		return
 	}
 	racks := map[string]bool{}
-	for _, n := range w.service.state.Delta(0).Nodes {
-		if n.Run != 0 || w.rebuildKnewRacks {
-			racks[w.byName[n.Name].rack] = true
+	for _, n := range au.service.state.Delta(0).Nodes {
+		if n.Run != 0 || au.disaster.rebuildKnewRacks {
+			racks[au.byName[n.Name].rack] = true
 		}
 	}
 	switch {
 	case len(racks) < 3:
 	case c.Open || c.Epoch != s.config.Epoch && !(s.config.Open && slices.Equal(c.Members, s.config.Members)):
-		w.failf("the service lets rack %s commit alone, in a cluster of %d racks: %s", rack, len(racks), describeConfig(c))
+		au.failf("the service lets rack %s commit alone, in a cluster of %d racks: %s", rack, len(racks), describeConfig(c))
 	case len(c.Drop) > 0:
-		w.failf("the service has copies dropped for a chain in rack %s alone: %s", rack, describeConfig(c))
+		au.failf("the service has copies dropped for a chain in rack %s alone: %s", rack, describeConfig(c))
 	}
 }
 
@@ -55,18 +55,18 @@ func (s *service) wholeMap() *cluster.Map {
 // retireRacks has the operator remove the destroyed machines if only one rack is
 // left, since a cluster that still lists three would wait for a second for good.
 // Any other cluster must settle without that.
-func (w *world) retireRacks() {
-	if w.cluster.MinCopies < 2 || w.racks < 3 {
+func (op *operator) retireRacks() {
+	if op.cluster.MinCopies < 2 || op.racks < 3 {
 		return
 	}
-	living := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.destroyed })
+	living := slices.DeleteFunc(slices.Clone(op.nodes), func(n *node) bool { return n.destroyed })
 	if slices.ContainsFunc(living, func(n *node) bool { return n.rack != living[0].rack }) {
 		return
 	}
-	for _, n := range w.nodes {
+	for _, n := range op.nodes {
 		// A rebuilt service does not know the racks of absent nodes.
-		if n.destroyed && (n.rack != living[0].rack || w.rebuildKnewRacks) {
-			w.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Remove(n.name) })
+		if n.destroyed && (n.rack != living[0].rack || op.disaster.rebuildKnewRacks) {
+			op.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Remove(n.name) })
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 // disaster is the truth about losses of the service's state.
 type disaster struct {
+	*world
 	// stateLost is set from the loss of the state until its rebuild, and rolledBack if an older state took its place.
 	stateLost, rolledBack bool
 	lostAt                time.Duration
@@ -27,44 +28,44 @@ type disaster struct {
 }
 
 // strikeService loses all members' folders, or puts older ones back. Machines may go with them.
-func (w *world) strikeService(n *node, length time.Duration) {
-	if slices.ContainsFunc(w.shards[:w.cluster.Shards], func(s *shard) bool { return s.committed() == 0 }) {
+func (ns *nemesis) strikeService(n *node, length time.Duration) {
+	if slices.ContainsFunc(ns.shards[:ns.cluster.Shards], func(s *shard) bool { return s.committed() == 0 }) {
 		return
 	}
-	if w.chance(0.4) && !w.stateLost {
-		w.copyState()
+	if ns.chance(0.4) && !ns.disaster.stateLost {
+		ns.disaster.copyState()
 	}
-	w.after(w.upTo(2*length), func() {
-		if !w.faulty {
+	ns.after(ns.upTo(2*length), func() {
+		if !ns.active {
 			return
 		}
-		if w.chance(0.6) {
-			w.powerCut(slices.DeleteFunc(slices.Clone(w.nodes), func(*node) bool { return w.chance(0.7) }), length)
-			if w.chance(0.2) {
-				w.forgetMemos()
+		if ns.chance(0.6) {
+			ns.powerCut(slices.DeleteFunc(slices.Clone(ns.nodes), func(*node) bool { return ns.chance(0.7) }), length)
+			if ns.chance(0.2) {
+				ns.disaster.forgetMemos()
 			}
 		}
-		for range pick(w.random, 0, 0, 1, 2) {
-			if victim := w.neighbour(n); !victim.destroyed {
-				w.destroy(victim, length)
+		for range pick(ns.random, 0, 0, 1, 2) {
+			if victim := ns.neighbour(n); !victim.destroyed {
+				ns.destroy(victim, length)
 			}
 		}
 		// With no folder of the cluster left, nothing would ask for a rebuild.
-		if !w.witnessed(nil) || !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.disk.binding.Cluster != "" }) {
+		if !ns.disaster.witnessed(nil) || !slices.ContainsFunc(ns.nodes, func(n *node) bool { return n.disk.binding.Cluster != "" }) {
 			return
 		}
-		w.loseState(w.oldState != nil && w.chance(0.5))
-		w.after(length, w.elect)
-		w.operate()
+		ns.disaster.loseState(ns.disaster.oldState != nil && ns.chance(0.5))
+		ns.after(length, ns.service.elect)
+		ns.disaster.operate()
 	})
 }
 
 // witnessed reports whether each chain that has not opened keeps a member's disk, once n's
 // is lost too. Otherwise that chain has had more than f failures, for all that a rebuild can tell.
-func (w *world) witnessed(n *node) bool {
-	for _, s := range w.shards {
+func (ds *disaster) witnessed(n *node) bool {
+	for _, s := range ds.shards {
 		sound := func(m cluster.Member) bool {
-			other := w.byName[m.Node]
+			other := ds.byName[m.Node]
 			return other != n && other.kept(m.Run) && !s.damagedAt(other) && !slices.Contains(s.givenUp, other)
 		}
 		if slices.ContainsFunc(s.unopened, func(members []cluster.Member) bool { return !slices.ContainsFunc(members, sound) }) {
@@ -76,9 +77,9 @@ func (w *world) witnessed(n *node) bool {
 
 // beyondRebuild reports whether faults beyond the contract have left nothing that a lost service could be rebuilt from: no folder
 // of the cluster, or only some from before the settings were stored, whose copies suggest too few shards. It must then order nothing.
-func (w *world) beyondRebuild() bool {
+func (ds *disaster) beyondRebuild() bool {
 	bound, shards := false, 0
-	for _, n := range w.nodes {
+	for _, n := range ds.nodes {
 		if n.disk.binding.Settings != (cluster.Settings{}) {
 			return false
 		}
@@ -87,23 +88,23 @@ func (w *world) beyondRebuild() bool {
 			shards = max(shards, int(m.Shard)+1)
 		}
 	}
-	return w.stateLost && w.shards[0].beyond && (!bound || 0 < shards && shards < len(w.shards))
+	return ds.stateLost && ds.shards[0].beyond && (!bound || 0 < shards && shards < len(ds.shards))
 }
 
-func (w *world) copyState() {
+func (ds *disaster) copyState() {
 	var err error
-	if w.oldState, err = json.Marshal(w.service.state); err != nil {
-		w.failf("the service's state has no snapshot: %v", err)
+	if ds.oldState, err = json.Marshal(ds.service.state); err != nil {
+		ds.failf("the service's state has no snapshot: %v", err)
 	}
 }
 
 // forgetMemos makes the folders of the stopped nodes those of a release that kept no memos.
-func (w *world) forgetMemos() {
-	if w.counts[Rebuilds] > 0 || w.moveGap > 0 {
+func (ds *disaster) forgetMemos() {
+	if ds.counts[Rebuilds] > 0 || ds.moveGap > 0 {
 		return
 	}
-	w.logf("the folders have no memos")
-	for _, n := range w.nodes {
+	ds.logf("the folders have no memos")
+	for _, n := range ds.nodes {
 		for _, d := range [...]*disk{&n.disk, &n.image} {
 			d.memos, d.binding.Settings = nil, cluster.Settings{}
 		}
@@ -111,38 +112,38 @@ func (w *world) forgetMemos() {
 }
 
 // loseState leaves the service without a leader, and with an empty or an older state.
-func (w *world) loseState(rollBack bool) {
-	w.depose()
-	w.logf("the service loses its state (rolled back: %v)", rollBack)
-	w.stateLost, w.rolledBack, w.lostAt = true, rollBack, w.now
-	w.service.state = state.NewState(cluster.ID(fmt.Sprint("founded at ", w.now)), w.cluster)
+func (ds *disaster) loseState(rollBack bool) {
+	ds.service.depose()
+	ds.logf("the service loses its state (rolled back: %v)", rollBack)
+	ds.stateLost, ds.rolledBack, ds.lostAt = true, rollBack, ds.now
+	ds.service.state = state.NewState(cluster.ID(fmt.Sprint("founded at ", ds.now)), ds.cluster)
 	if !rollBack {
 		return
 	}
-	if err := json.Unmarshal(w.oldState, w.service.state); err != nil {
-		w.failf("the service cannot read its snapshot: %v", err)
+	if err := json.Unmarshal(ds.oldState, ds.service.state); err != nil {
+		ds.failf("the service cannot read its snapshot: %v", err)
 	}
 }
 
 // planAfterLoss returns the leader's next change while the state is lost. Until a node
 // that knows better has been heard, no service can tell, so the contract has it wait for one.
-func (w *world) planAfterLoss(l *leader) *state.Change {
-	change := l.planner.Plan(w.now + l.skew)
+func (ds *disaster) planAfterLoss(l *leader) *state.Change {
+	change := l.planner.Plan(ds.now + l.skew)
 	if l.planner.Rebuilder.NeedsRebuild() == nil {
 		return nil
 	}
 	if change != nil && len(change.Shards) > 0 {
-		w.failf("the service has heard that it lost its state, and orders %s", describeConfig(&change.Shards[0].Config))
+		ds.failf("the service has heard that it lost its state, and orders %s", describeConfig(&change.Shards[0].Config))
 	}
 	return change
 }
 
 // checkAdmitted sees that a node which has acted in a later epoch is not let in. Its new session has no answers yet.
 func (p *process) checkAdmitted(r *cluster.Registration) {
-	if p.admittedBy == nil {
-		p.admittedBy = map[*node]*plan.Planner{}
+	if p.disaster.admittedBy == nil {
+		p.disaster.admittedBy = map[*node]*plan.Planner{}
 	}
-	p.admittedBy[p.node], p.shownFiles = p.service.leader.planner, r.AsideFiles
+	p.disaster.admittedBy[p.node], p.shownFiles = p.service.leader.planner, r.AsideFiles
 	for _, s := range p.shards {
 		s.forgetAnswer(p.peer.Node)
 	}
@@ -154,36 +155,36 @@ func (p *process) checkAdmitted(r *cluster.Registration) {
 }
 
 // operate has the operator rebuild the service whenever it asks for that.
-func (w *world) operate() {
-	if w.operating {
+func (ds *disaster) operate() {
+	if ds.operating {
 		return
 	}
-	w.operating = true
+	ds.operating = true
 	var loop func()
 	loop = func() {
-		w.after(w.upTo(6*tick), loop)
-		switch l := w.service.leader; {
+		ds.after(ds.upTo(6*tick), loop)
+		switch l := ds.service.leader; {
 		case l == nil:
 		case l.planner.Rebuilder.NeedsRebuild() != nil:
 			l.rebuildDue = true
-		case w.rolledBack && w.now > w.lostAt+w.faultLength:
+		case ds.rolledBack && ds.now > ds.lostAt+ds.faultLength:
 			// No node has anything that the older state lacks. The operator starts afresh all the same.
-			w.loseState(false)
-			w.elect()
+			ds.loseState(false)
+			ds.service.elect()
 		}
 	}
 	loop()
 }
 
 // rebuild gives the operator's order, with the truth about the nodes that have not reported.
-func (w *world) rebuild(l *leader, patient bool) *state.Change {
+func (ds *disaster) rebuild(l *leader, patient bool) *state.Change {
 	l.rebuildDue = false
 	need := l.planner.Rebuilder.NeedsRebuild()
 	if need == nil {
 		return nil
 	}
-	a := plan.Attestation{Nodes: len(w.nodes)}
-	for _, n := range w.nodes {
+	a := plan.Attestation{Nodes: len(ds.nodes)}
+	for _, n := range ds.nodes {
 		switch {
 		case slices.Contains(need.Reported, n.name):
 		case n.destroyed || n.disk.binding.Cluster == "":
@@ -195,27 +196,27 @@ func (w *world) rebuild(l *leader, patient bool) *state.Change {
 			a.Stopped = append(a.Stopped, n.name)
 		}
 	}
-	change, err := l.planner.Rebuilder.Rebuild(a, w.random.Uint32())
+	change, err := l.planner.Rebuilder.Rebuild(a, ds.random.Uint32())
 	if err == nil {
-		w.rebuildKnewRacks = slices.ContainsFunc(need.Reported, func(name cluster.NodeName) bool { return w.byName[name].toldRacks >= 3 })
+		ds.rebuildKnewRacks = slices.ContainsFunc(need.Reported, func(name cluster.NodeName) bool { return ds.byName[name].toldRacks >= 3 })
 		for _, name := range need.Reported {
-			if told, count := w.byName[name].toldCount, change.Shards[0].Config.Count; count < told {
-				w.failf("the rebuilt service counts %d shards, although %s has told it of %d", count, name, told)
+			if told, count := ds.byName[name].toldCount, change.Shards[0].Config.Count; count < told {
+				ds.failf("the rebuilt service counts %d shards, although %s has told it of %d", count, name, told)
 			}
 		}
 	}
-	w.logf("the operator rebuilds the service with %+v (%v)", a, err)
+	ds.logf("the operator rebuilds the service with %+v (%v)", a, err)
 	return change
 }
 
 // observeProofs finds the shards that a change is about to vouch for.
-func (w *world) observeProofs(change *state.Change) {
+func (ds *disaster) observeProofs(change *state.Change) {
 	for _, r := range change.Shards {
-		if old := w.service.state.Shard(r.Config.Shard); old != nil && old.Unsure && !r.Unsure && !r.Config.Open {
-			w.counts[ProvenShards]++
+		if old := ds.service.state.Shard(r.Config.Shard); old != nil && old.Unsure && !r.Unsure && !r.Config.Open {
+			ds.counts[ProvenShards]++
 			// Nodes outside the last chain turn out to have had no acknowledged write of their own.
 			// What a recovery left out before the rebuild must still be kept.
-			s := w.shards[r.Config.Shard]
+			s := ds.shards[r.Config.Shard]
 			s.leftOut = slices.DeleteFunc(s.leftOut, func(l leftOutWrite) bool {
 				return l.seal.Generation() == r.Config.Epoch.Generation() && !slices.Contains(r.Without, l.node.name)
 			})
@@ -224,34 +225,34 @@ func (w *world) observeProofs(change *state.Change) {
 }
 
 // observeChange follows a halt or a rebuild that has just been applied.
-func (w *world) observeChange(change *state.Change) {
+func (ds *disaster) observeChange(change *state.Change) {
 	if change.Behind != "" {
-		w.logf("the service halts: %s", change.Behind)
-		w.counts[Halts]++
+		ds.logf("the service halts: %s", change.Behind)
+		ds.counts[Halts]++
 		// A node may have followed an earlier rebuild that the last one did not hear of.
-		if !w.rolledBack && w.counts[Rebuilds] < 2 {
-			w.failf("the service halts although its state is the newest: %s", change.Behind)
+		if !ds.rolledBack && ds.counts[Rebuilds] < 2 {
+			ds.failf("the service halts although its state is the newest: %s", change.Behind)
 		}
 	}
 	if change.Rebuild == nil {
 		return
 	}
-	w.counts[Rebuilds]++
-	if slices.ContainsFunc(w.shards, func(s *shard) bool { return s.config.Spell.Moving() }) {
-		w.counts[RebuildsAmidMoves]++
+	ds.counts[Rebuilds]++
+	if slices.ContainsFunc(ds.shards, func(s *shard) bool { return s.config.Spell.Moving() }) {
+		ds.counts[RebuildsAmidMoves]++
 	}
 	// If only absent nodes have heard of the added shards, they halt the service when they return.
-	w.stateLost, w.rolledBack = false, change.Shards[0].Config.Count < w.shards[0].config.Count
-	for _, s := range w.shards {
+	ds.stateLost, ds.rolledBack = false, change.Shards[0].Config.Count < ds.shards[0].config.Count
+	for _, s := range ds.shards {
 		s.config, s.evidence, s.alarms = &cluster.Config{}, evidence{}, nil
 	}
 	// A machine may have been destroyed just after it reported.
-	for _, n := range w.nodes {
+	for _, n := range ds.nodes {
 		if n.destroyed {
-			w.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.DeclareDestroyed(n.name) })
+			ds.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.DeclareDestroyed(n.name) })
 		}
 	}
-	if l := w.service.leader; l != nil {
-		l.planner = plan.NewPlanner(w.service.state, w.planner, w.now+l.skew)
+	if l := ds.service.leader; l != nil {
+		l.planner = plan.NewPlanner(ds.service.state, ds.planner, ds.now+l.skew)
 	}
 }

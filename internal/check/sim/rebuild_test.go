@@ -28,8 +28,8 @@ func (s script) loseEverything(rollBack bool, survivors ...*node) {
 	for _, n := range s.nodes {
 		s.stop(n, true)
 	}
-	s.loseState(rollBack)
-	s.elect()
+	s.disaster.loseState(rollBack)
+	s.service.elect()
 	for _, n := range survivors {
 		s.start(n)
 	}
@@ -42,9 +42,9 @@ func (s script) rebuildFrom(reports int) {
 		need := l.planner.Rebuilder.NeedsRebuild()
 		return need != nil && len(need.Reported) == reports && l.proposal == nil
 	})
-	change := s.rebuild(l, false)
+	change := s.disaster.rebuild(l, false)
 	s.require(change != nil, "the rebuild is refused")
-	s.commitChange(change)
+	s.service.commitChange(change)
 }
 
 func (s script) requireWaitFor(nodes ...*node) {
@@ -72,14 +72,14 @@ func TestRebuildIsNotFooledByAChainThatWasLeftBehind(t *testing.T) {
 					s.wipe(a)
 					a.destroyed = fateOfA == "destroyed"
 				case "rolled back":
-					s.require(s.swapDisk(a, image, forever), "the script goes beyond the contract")
+					s.require(s.nemesis.swapDisk(a, image, forever), "the script goes beyond the contract")
 					survivors = old
 				case "running", "without memos":
 					survivors = old
 				}
 				s.loseEverything(false)
 				if fateOfA == "without memos" {
-					s.forgetMemos()
+					s.disaster.forgetMemos()
 				}
 				for _, n := range survivors {
 					s.start(n)
@@ -102,9 +102,9 @@ func TestRebuildSeesThroughAnErasedCopy(t *testing.T) {
 		s.leaveBehind(old[1:]...)
 		// The shard gives up on the other two sooner than it would by itself.
 		for _, n := range old[1:] {
-			s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.DeclareDestroyed(n.name) })
+			s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.DeclareDestroyed(n.name) })
 		}
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Drain(old[0].name) })
+		s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.Drain(old[0].name) })
 		s.await("an erased copy", func() bool { return old[0].disk.copyOf(s.shard) == nil })
 		s.write()
 		s.runFor(tick)
@@ -123,8 +123,8 @@ func TestRebuildVouchesForAChainThatHasStayedUpOnceAllNodesHaveReported(t *testi
 		for _, n := range stopped {
 			s.stop(n, true)
 		}
-		s.loseState(false)
-		s.elect()
+		s.disaster.loseState(false)
+		s.service.elect()
 		s.rebuildFrom(3)
 		s.requireWaitFor(stopped...)
 		for _, n := range stopped {
@@ -173,7 +173,7 @@ func TestRebuildKeepsAWriteThatAnEarlierRecoveryLeftOut(t *testing.T) {
 						s.await("the alarm", func() bool { return len(s.explain().KeptBy) > 0 })
 					}
 					s.writeAbsorbed(2)
-					s.outage(s.members()[0], true, tick)
+					s.nemesis.outage(s.members()[0], true, tick)
 					s.runFor(time.Minute)
 					s.write()
 
@@ -182,7 +182,7 @@ func TestRebuildKeepsAWriteThatAnEarlierRecoveryLeftOut(t *testing.T) {
 					s.rebuildFrom(len(survivors))
 					if fate == "alarmed and stopped" {
 						s.requireWaitFor(late)
-						s.order(func(p *plan.Planner) (*state.Change, error) {
+						s.service.order(func(p *plan.Planner) (*state.Change, error) {
 							return p.Commands.RecoverWithout([]string{string(late.name)})
 						})
 					}
@@ -200,13 +200,13 @@ func TestRebuildKeepsAWriteThatAnEarlierRecoveryLeftOut(t *testing.T) {
 func TestOldServiceHaltsForGoodAndItsOrdersAreRefusedAfterARebuild(t *testing.T) {
 	play(t, 5, 3, func(s script) {
 		s.write()
-		s.copyState()
+		s.disaster.copyState()
 		old := s.service.state.Binding()
 		s.leaveBehind(s.members()[1:]...)
 		s.loseEverything(true, s.members()[0])
 		s.await("a halt", func() bool { return s.counts[Halts] == 1 })
-		s.depose()
-		s.elect()
+		s.service.depose()
+		s.service.elect()
 		s.require(s.service.leader.planner.Rebuilder.Halted() != nil, "a new leader has forgotten the halt")
 		for _, n := range s.nodes {
 			s.start(n)
@@ -224,10 +224,10 @@ func TestARebuiltShardPassesOverAnAssemblerThatNobodyReaches(t *testing.T) {
 	play(t, 5, 3, func(s script) {
 		s.write()
 		head := s.members()[0]
-		s.loseState(false)
+		s.disaster.loseState(false)
 		s.part([]*node{head}, s.allBut(head))
 		s.propose(head)
-		s.elect()
+		s.service.elect()
 		s.rebuildFrom(len(slices.DeleteFunc(s.allBut(), func(n *node) bool { return n.disk.binding.Cluster == "" })))
 		s.await("a chain on the other copies", func() bool { return s.leadsWithout(head) })
 		s.write()
@@ -254,7 +254,7 @@ func TestAForcedRecoveryPassesOverAnAssemblerThatNobodyReaches(t *testing.T) {
 					s.start(n)
 				}
 				s.await("the offer", func() bool { return len(s.explain().RecoversWithout) > 0 })
-				s.order(func(p *plan.Planner) (*state.Change, error) {
+				s.service.order(func(p *plan.Planner) (*state.Change, error) {
 					if word == "accept-loss" {
 						return p.Commands.AcceptLoss(s.id)
 					}

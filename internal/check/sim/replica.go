@@ -153,7 +153,7 @@ func (r *replica) endCopy() {
 	r.giveUp(r.shard, r.config.Epoch, func(cluster.Position) bool { return true })
 	r.replicas = slices.DeleteFunc(r.replicas, func(other *replica) bool { return other == r })
 	r.present = present{}
-	r.checkCopies(r.shard)
+	r.auditor.checkCopies(r.shard)
 }
 
 func (p *process) takeReport(report cluster.Report) {
@@ -180,7 +180,7 @@ func (p *process) source(peer cluster.Peer) *process {
 	if other == nil || other.pause.covers(p.now) || p.chance(p.loss) {
 		return nil
 	}
-	if other != p && (p.blocked(link{p.node, other.node}, 0) || p.blocked(link{other.node, p.node}, 0)) {
+	if other != p && (p.network.blocked(link{p.node, other.node}, 0) || p.network.blocked(link{other.node, p.node}, 0)) {
 		return nil
 	}
 	return other

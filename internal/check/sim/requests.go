@@ -26,17 +26,17 @@ type book struct {
 
 const partitionsInShard = 3
 
-func (w *world) namePartitions() {
-	for i, left := 0, len(w.shards)*partitionsInShard; left > 0; i++ {
+func (mv *moves) namePartitions() {
+	for i, left := 0, len(mv.shards)*partitionsInShard; left > 0; i++ {
 		name := numbered("p", i)
-		if s := w.shards[cluster.ShardOf(string(name), len(w.shards))]; len(s.partitions) < partitionsInShard {
+		if s := mv.shards[cluster.ShardOf(string(name), len(mv.shards))]; len(s.partitions) < partitionsInShard {
 			s.partitions, left = append(s.partitions, name), left-1
-			w.partitions = append(w.partitions, name)
+			mv.partitions = append(mv.partitions, name)
 		}
 	}
-	for _, s := range w.shards {
-		if w.moveGap > 0 {
-			s.book = w.shards[0].book
+	for _, s := range mv.shards {
+		if mv.moveGap > 0 {
+			s.book = mv.shards[0].book
 		}
 		s.readBy = append(s.readBy, s)
 	}
@@ -55,22 +55,22 @@ func (s *shard) newRequest() requestID {
 }
 
 // drawRequest returns any move of the game, under any kind of ID.
-func (w *world) drawRequest(s *shard) requestID {
+func (app *application) drawRequest(s *shard) requestID {
 	id := s.newRequest()
 	r := s.requests[id-1]
-	r.Kind, r.Partition = pick(w.random, wire.KindCommit, wire.KindCommit, wire.KindUpdate), w.drawPartition(s)
-	if w.expiring && w.chance(0.3) {
-		w.drawLifetimes().encodeInto(r)
-	} else if w.chance(w.spanning) {
-		w.drawSpanning(r)
-	} else if w.chance(w.spanning / 2) {
+	r.Kind, r.Partition = pick(app.random, wire.KindCommit, wire.KindCommit, wire.KindUpdate), app.drawPartition(s)
+	if app.expiring && app.chance(0.3) {
+		app.drawLifetimes().encodeInto(r)
+	} else if app.chance(app.spanning) {
+		app.drawSpanning(r)
+	} else if app.chance(app.spanning / 2) {
 		ops(credit(mint, -1), credit(gold(0), 1)).encodeInto(r)
-	} else if w.chance(0.9) {
-		w.drawTransaction(w.drawSeen(s, r.Partition)).encodeInto(r)
+	} else if app.chance(0.9) {
+		app.drawTransaction(app.drawSeen(s, r.Partition)).encodeInto(r)
 	}
-	if w.chance(0.7) {
+	if app.chance(0.7) {
 		const version7 = 7 << 12
-		made := origin.Add(w.now + pick(w.random, 0, 0, 0, 0, 0, -time.Second, time.Second, pick(w.random, w.nodes...).clockError(w.now)))
+		made := origin.Add(app.now + pick(app.random, 0, 0, 0, 0, 0, -time.Second, time.Second, pick(app.random, app.nodes...).clockError(app.now)))
 		binary.BigEndian.PutUint64(r.Expiring[:], uint64(made.UnixMilli())<<16|version7)
 		copy(r.Expiring[len(r.Expiring)-len(r.Name):], r.Name)
 		r.Name = nil
@@ -79,37 +79,37 @@ func (w *world) drawRequest(s *shard) requestID {
 }
 
 // drawPartition makes the first the busiest.
-func (w *world) drawPartition(s *shard) []byte {
-	if w.moveGap > 0 {
-		if owned := w.ownedIn(s, s.newest()); len(owned) > 0 && w.chance(0.9) {
-			return pick(w.random, owned...)
+func (app *application) drawPartition(s *shard) []byte {
+	if app.moveGap > 0 {
+		if owned := app.ownedIn(s, s.newest()); len(owned) > 0 && app.chance(0.9) {
+			return pick(app.random, owned...)
 		}
-		return pick(w.random, w.partitions...)
+		return pick(app.random, app.moves.partitions...)
 	}
-	return pick(w.random, s.partitions[0], pick(w.random, s.partitions...))
+	return pick(app.random, s.partitions[0], pick(app.random, s.partitions...))
 }
 
 // drawSeen returns a partition as a client may have read it lately.
-func (w *world) drawSeen(s *shard, partition []byte) plain.Partition {
-	age := min(pick[cluster.Seq](w.random, 0, 0, 0, 3), s.committed())
+func (app *application) drawSeen(s *shard, partition []byte) plain.Partition {
+	age := min(pick[cluster.Seq](app.random, 0, 0, 0, 3), s.committed())
 	return s.stateAt(s.position(s.committed() - age)).partitions[string(partition)]
 }
 
 // drawRepeat returns another call under the ID of a request: the same again, a resolve, a peek, or one with a new body.
-func (w *world) drawRepeat(s *shard, id requestID) *wire.Request {
+func (app *application) drawRepeat(s *shard, id requestID) *wire.Request {
 	r := *s.requests[id-1]
-	switch w.random.IntN(6) {
+	switch app.random.IntN(6) {
 	case 0:
-		r.Kind, r.Spans, r.Guards, r.Ops = pick(w.random, wire.KindResolve, wire.KindResolve, wire.KindPeek), false, nil, nil
+		r.Kind, r.Spans, r.Guards, r.Ops = pick(app.random, wire.KindResolve, wire.KindResolve, wire.KindPeek), false, nil, nil
 	case 1:
-		w.drawTransaction(w.drawSeen(s, r.Partition)).encodeInto(&r)
+		app.drawTransaction(app.drawSeen(s, r.Partition)).encodeInto(&r)
 	}
 	return &r
 }
 
-func (w *world) drawRead(s *shard) *wire.Request {
-	r := &wire.Request{Kind: wire.KindRead, Partition: w.drawPartition(s)}
-	w.drawQueries(w.drawSeen(s, r.Partition)).encodeInto(r)
+func (app *application) drawRead(s *shard) *wire.Request {
+	r := &wire.Request{Kind: wire.KindRead, Partition: app.drawPartition(s)}
+	app.drawQueries(app.drawSeen(s, r.Partition)).encodeInto(r)
 	return r
 }
 

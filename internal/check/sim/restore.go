@@ -40,20 +40,20 @@ type lockStep struct {
 	requests []requestID
 }
 
-func (w *world) keepRestoring() {
-	if !w.faulty {
+func (op *operator) keepRestoring() {
+	if !op.nemesis.active {
 		return
 	}
-	w.after(w.upTo(2*w.restoreGap), w.keepRestoring)
-	partition := w.preferClosed(w.drawPartition(pick(w.random, w.shards[0], pick(w.random, w.shards...))))
-	s := w.shardOf(partition)
+	op.after(op.upTo(2*op.restoreGap), op.keepRestoring)
+	partition := op.preferClosed(op.application.drawPartition(pick(op.random, op.shards[0], pick(op.random, op.shards...))))
+	s := op.shardOf(partition)
 	r := &restore{
-		world: w, partition: partition, then: s.stateAt(s.position(s.committed() - min(s.committed(), pick[cluster.Seq](w.random, 3, 30, 100)))),
-		killedAt: w.now + pick(w.random, forever, forever, w.upTo(w.restoreGap)), impatientAt: w.now + w.upTo(pick(w.random, 20*w.hop, time.Second, time.Second)),
+		world: op.world, partition: partition, then: s.stateAt(s.position(s.committed() - min(s.committed(), pick[cluster.Seq](op.random, 3, 30, 100)))),
+		killedAt: op.now + pick(op.random, forever, forever, op.upTo(op.restoreGap)), impatientAt: op.now + op.upTo(pick(op.random, 20*op.hop, time.Second, time.Second)),
 	}
-	switch r.lock.Owner = w.random.Uint64(); {
-	case r.then.isClosed(partition) || !w.owns(s, r.then, cluster.HashOfBytes(partition)):
-	case w.chance(0.1):
+	switch r.lock.Owner = op.random.Uint64(); {
+	case r.then.isClosed(partition) || !op.owns(s, r.then, cluster.HashOfBytes(partition)):
+	case op.chance(0.1):
 		r.giveUp(func(record.Lock) bool { return true })
 	default:
 		r.take()
@@ -61,25 +61,25 @@ func (w *world) keepRestoring() {
 }
 
 // preferClosed mostly returns a closed partition in the place of another, so that commands and moves meet at locks.
-func (w *world) preferClosed(other []byte) []byte {
-	if closed := w.closedPartitions(); len(closed) > 0 && w.chance(0.7) {
-		return pick(w.random, closed...)
+func (op *operator) preferClosed(other []byte) []byte {
+	if closed := op.closedPartitions(); len(closed) > 0 && op.chance(0.7) {
+		return pick(op.random, closed...)
 	}
 	return other
 }
 
-func (w *world) closedPartitions() [][]byte {
-	if w.restoreGap == 0 {
+func (op *operator) closedPartitions() [][]byte {
+	if op.restoreGap == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(w.partitions), func(p []byte) bool { return !w.shardOf(p).newest().isClosed(p) })
+	return slices.DeleteFunc(slices.Clone(op.moves.partitions), func(p []byte) bool { return !op.shardOf(p).newest().isClosed(p) })
 }
 
 // attempt asks the partition's shard to commit a step, or with nil only for its locks. again follows a failure or a silence.
 func (r *restore) attempt(s *shard, step *record.LockStep, again func(), answered func(*record.Locks, *modelState)) {
 	r.asked++
 	switch {
-	case !r.faulty || r.now > r.killedAt || len(s.heads) == 0:
+	case !r.nemesis.active || r.now > r.killedAt || len(s.heads) == 0:
 		return
 	case r.now > r.impatientAt:
 		r.withdraw()
@@ -98,9 +98,9 @@ func (r *restore) attempt(s *shard, step *record.LockStep, again func(), answere
 	var rec record.Record
 	if step != nil {
 		step.Partition, rec = r.partition, step
-		r.lockSteps[step] = lockStep{r, r.lockSteps[step].requests}
+		r.operator.lockSteps[step] = lockStep{r, r.operator.lockSteps[step].requests}
 	}
-	r.post(s, func(p *process) {
+	r.operator.post(s, func(p *process) {
 		after, err := p.set.Commit(context.Background(), s.id, rec)
 		switch {
 		case errors.Is(err, record.ErrOvertaken):
@@ -192,7 +192,7 @@ func (r *restore) planIDs(now *modelState) *record.LockStep {
 		}
 		step.IDs, sent.requests = append(step.IDs, row), append(sent.requests, id)
 	}
-	r.lockSteps[step] = sent
+	r.operator.lockSteps[step] = sent
 	return step
 }
 
@@ -216,12 +216,12 @@ func (r *restore) giveUp(may func(record.Lock) bool) {
 }
 
 // reopen is the operator's part once the faults have stopped, which kills every command. It reports whether a partition is closed.
-func (w *world) reopen() (closed bool) {
-	for _, p := range w.closedPartitions() {
-		s := w.shardOf(p)
+func (op *operator) reopen() (closed bool) {
+	for _, p := range op.closedPartitions() {
+		s := op.shardOf(p)
 		closed = true
-		w.thaw(s)
-		w.sendRecord(s, s.heads[len(s.heads)-1], &record.LockStep{Act: record.GiveUpLock, Lock: s.newest().doors[string(p)].lock, Effects: record.Effects{Partition: p}})
+		op.thaw(s)
+		op.sendRecord(s, s.heads[len(s.heads)-1], &record.LockStep{Act: record.GiveUpLock, Lock: s.newest().doors[string(p)].lock, Effects: record.Effects{Partition: p}})
 	}
 	return closed
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 )
 
@@ -86,7 +87,7 @@ func (r *replica) record(e cluster.Entry) {
 	s.history, s.everCommitted[e.Position] = append(s.history, c), &c
 	if opens := r.moveGap > 0 && e.Epoch != follows.Epoch; opens || c.before.surveyed != c.after.surveyed || !slices.Equal(c.before.ranges, c.after.ranges) {
 		r.forgetLostIDs(s, c.after)
-		r.checkOwners()
+		r.moves.checkOwners()
 	}
 }
 
@@ -195,42 +196,49 @@ func (r *replica) checkReport(report cluster.Report) {
 	}
 }
 
-func (w *world) checkConfig(s *shard, c *cluster.Config) {
+// auditor checks what the service decides, and compares the cluster with the truth once it has settled.
+type auditor struct {
+	*world
+	// everLevels are the highest that any state of the service has had.
+	everLevels release.Levels
+}
+
+func (au *auditor) checkConfig(s *shard, c *cluster.Config) {
 	if c.Epoch == s.config.Epoch {
 		if !slices.Equal(c.Members, s.config.Members) || s.config.Open && !c.Open {
-			w.failf("the service changes %s to %s", describeConfig(s.config), describeConfig(c))
+			au.failf("the service changes %s to %s", describeConfig(s.config), describeConfig(c))
 		}
 		return
 	}
-	if c.Recovery == nil && (len(c.FullMembers()) == 0 || len(c.Members) < w.cluster.MinCopies) {
-		w.failf("the service publishes too few members: %s", describeConfig(c))
+	if c.Recovery == nil && (len(c.FullMembers()) == 0 || len(c.Members) < au.cluster.MinCopies) {
+		au.failf("the service publishes too few members: %s", describeConfig(c))
 	}
 	for _, m := range c.FullMembers() {
-		n := w.byName[m.Node]
+		n := au.byName[m.Node]
 		if !n.kept(m.Run) || s.damagedAt(n) {
 			continue
 		}
 		stored := n.disk.copyOf(s)
 		for i := range s.history {
 			if at := s.history[i].Position; !stored.holds(at) {
-				w.failf("the service makes %v a full member without the committed entry %v: %s", m.Peer, at, describeConfig(c))
+				au.failf("the service makes %v a full member without the committed entry %v: %s", m.Peer, at, describeConfig(c))
 			}
 		}
 	}
 }
 
 // checkCopies sees that nothing but the failures so far has cost a committed entry a copy.
-func (w *world) checkCopies(s *shard) {
+func (au *auditor) checkCopies(s *shard) {
 	if s.beyond {
 		return
 	}
 	var copies []*shardCopy
-	for _, n := range w.nodes {
+	for _, n := range au.nodes {
 		if c := n.disk.copyOf(s); c != nil && !n.latest.isErasing(s) {
 			copies = append(copies, c)
 		}
 	}
-	due := max(w.cluster.Replicas-s.missing-len(s.losses), 1)
+	due := max(au.cluster.Replicas-s.missing-len(s.losses), 1)
 	for i := range s.history {
 		at, found := s.history[i].Position, 0
 		for _, c := range copies {
@@ -239,7 +247,7 @@ func (w *world) checkCopies(s *shard) {
 			}
 		}
 		if found < due {
-			w.failf("the committed entry %v of shard %d is on %d disks, and should be on %d", at, s.id, found, due)
+			au.failf("the committed entry %v of shard %d is on %d disks, and should be on %d", at, s.id, found, due)
 		}
 	}
 }

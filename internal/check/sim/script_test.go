@@ -24,9 +24,9 @@ func play(t *testing.T, nodes, replicas int, steps func(s script)) {
 	t.Helper()
 	playUnsettled(t, nodes, replicas, func(s script) {
 		steps(s)
-		s.tap = nil
+		s.network.tap = nil
 		s.settle()
-		s.auditReplicas()
+		s.auditor.auditReplicas()
 	})
 }
 
@@ -129,7 +129,7 @@ func (s script) evicted(n *node) {
 }
 
 func (s script) wipe(n *node) {
-	s.require(s.swapDisk(n, disk{}, forever), "the script goes beyond the contract")
+	s.require(s.nemesis.swapDisk(n, disk{}, forever), "the script goes beyond the contract")
 }
 
 // held keeps the messages that match, until they are released.
@@ -137,7 +137,7 @@ type held struct{ deliveries []func() }
 
 func (s script) hold(matches func(envelope) bool) *held {
 	h := &held{}
-	s.tap = func(e envelope) bool {
+	s.network.tap = func(e envelope) bool {
 		taken := matches(e)
 		if taken {
 			h.deliveries = append(h.deliveries, e.deliver)
@@ -148,7 +148,7 @@ func (s script) hold(matches func(envelope) bool) *held {
 }
 
 func (s script) release(h *held) {
-	s.tap = nil
+	s.network.tap = nil
 	for _, deliver := range h.deliveries {
 		deliver()
 	}

@@ -26,9 +26,9 @@ func TestLinkResetInMidStream(t *testing.T) {
 					s.propose(members[0])
 					s.runFor(10 * ms)
 					s.require(len(lost.deliveries) > 0, "nothing was lost")
-					s.tap = nil
+					s.network.tap = nil
 					if told {
-						s.resetLink(broken)
+						s.network.resetLink(broken)
 					}
 					last := s.propose(members[0])
 					s.await("both writes", func() bool { return s.lastWrite == last })
@@ -48,7 +48,7 @@ func TestPowerCutJustAfterAnAnswer(t *testing.T) {
 					s.write()
 					for _, n := range s.nodes {
 						n.latest.unsynced = nil
-						s.outage(n, true, tick)
+						s.nemesis.outage(n, true, tick)
 					}
 					s.await("a whole chain", func() bool { return s.unsettled() == nil })
 					s.require(s.counter(s.replicaAt(s.members()[0]).applied.Seq) == round+1, "the write is gone")
@@ -74,7 +74,7 @@ func TestThreeHeadsLeaveUnforwardedEntries(t *testing.T) {
 			s.evicted(head)
 		}
 		s.write()
-		s.tap = nil
+		s.network.tap = nil
 		s.settle()
 		s.require(s.counts[DroppedEntries] == 12, "the old heads did not drop exactly their unforwarded entries")
 		s.require(!slices.ContainsFunc(orphans, func(id requestID) bool { return s.seqOf[id-1] != 0 }), "an orphan committed")
@@ -105,9 +105,11 @@ func (s script) failOneByOne() []*node {
 // Kafka made its last replica standing the leader, although that had lost data.
 func TestLastMemberStandingLosesItsDisk(t *testing.T) {
 	harms := map[string]func(script, *node, disk){
-		"empty":   func(s script, n *node, _ disk) { s.wipe(n) },
-		"old":     func(s script, n *node, image disk) { s.require(s.swapDisk(n, image, forever), "beyond the contract") },
-		"damaged": func(s script, n *node, _ disk) { s.damage(n, 0) },
+		"empty": func(s script, n *node, _ disk) { s.wipe(n) },
+		"old": func(s script, n *node, image disk) {
+			s.require(s.nemesis.swapDisk(n, image, forever), "beyond the contract")
+		},
+		"damaged": func(s script, n *node, _ disk) { s.nemesis.damage(n, 0) },
 	}
 	for name, harm := range harms {
 		for _, order := range orders {
@@ -147,7 +149,7 @@ func TestLossBeyondTheContractNeedsAnOperator(t *testing.T) {
 		s.require(!s.service.leader.planner.Status.Explain(s.id).Available, "it goes on from an old disk by itself")
 
 		s.history, s.missing = s.history[:kept], 1
-		s.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.AcceptLoss(s.id) })
+		s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.AcceptLoss(s.id) })
 		s.write()
 		s.require(s.counter(s.committed()) == 3, "it does not go on from what was left")
 	})
@@ -182,7 +184,7 @@ func TestLateClaimOfAWipedJoiner(t *testing.T) {
 		s.writeAbsorbed(3)
 		joiner := s.members()[2]
 		claim := s.hold(func(e envelope) bool { return e.report != nil && e.report.CaughtUp })
-		s.outage(joiner, false, tick)
+		s.nemesis.outage(joiner, false, tick)
 		s.await("the claim", func() bool { return len(claim.deliveries) > 0 })
 		s.wipe(joiner)
 		s.copy = forever
@@ -201,7 +203,7 @@ func TestEachMessageOfAReconfigurationIsLost(t *testing.T) {
 	for victim, reached := 0, true; reached; victim++ {
 		play(t, 4, 3, func(s script) {
 			old, epoch, seen := s.members()[0], s.config.Epoch, 0
-			s.tap = func(e envelope) bool {
+			s.network.tap = func(e envelope) bool {
 				if s.config.Epoch == epoch || e.message != nil && e.message.Epoch == epoch {
 					return false
 				}
@@ -253,7 +255,7 @@ func TestFrozenTailAnswersNothingStale(t *testing.T) {
 					return passes != nil && e.message != nil && (e.from == tail || e.to == tail) && !passes(e, acks)
 				})
 				if passes != nil {
-					s.sendRead(s.shard, tail)
+					s.application.sendRead(s.shard, tail)
 					s.runFor(10 * ms)
 				}
 				tail.latest.pause, tail.deaf = period{s.now, forever}, period{s.now, s.now + 4*time.Second}
@@ -346,7 +348,7 @@ func TestStrayCopyReportedDuringASilenceIsDropped(t *testing.T) {
 	play(t, 4, 3, func(s script) {
 		spare := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return !s.involves(n) })]
 		report := s.hold(func(e envelope) bool { return e.report != nil })
-		s.outage(spare, false, tick)
+		s.nemesis.outage(spare, false, tick)
 		spare.disk.copies = []*shardCopy{{shard: s.shard}}
 		s.runFor(4 * tick)
 		spare.mute = spare.mute.extended(s.now, 2*time.Second)

@@ -14,6 +14,7 @@ import (
 
 // service stands for the Raft group: one state, and at times a leader.
 type service struct {
+	*world
 	state *state.State
 	// leader is nil while there is no quorum.
 	leader *leader
@@ -39,91 +40,91 @@ type leader struct {
 	port
 }
 
-func (w *world) startService() {
-	w.service = service{state: state.NewState("sim", w.cluster)}
-	w.elect()
+func (sv *service) startService() {
+	sv.state = state.NewState("sim", sv.cluster)
+	sv.elect()
 	gap := tick / 2
-	if w.timed {
+	if sv.timed {
 		gap = membership.PlanEvery
 	}
 	var loop func()
 	loop = func() {
-		w.plan()
-		w.after(gap, loop)
+		sv.plan()
+		sv.after(gap, loop)
 	}
-	w.after(gap, loop)
+	sv.after(gap, loop)
 }
 
-func (w *world) elect() {
-	if w.service.leader != nil {
+func (sv *service) elect() {
+	if sv.leader != nil {
 		return
 	}
-	w.logf("the service has a new leader")
-	if w.faulty && w.chance(0.1) {
-		w.restoreFromSnapshot()
+	sv.logf("the service has a new leader")
+	if sv.nemesis.active && sv.chance(0.1) {
+		sv.restoreFromSnapshot()
 	}
-	l := &leader{skew: w.upTo(time.Minute)}
-	l.planner = plan.NewPlanner(w.service.state, w.planner, w.now+l.skew)
-	w.service.leader = l
-	for _, s := range w.shards {
+	l := &leader{skew: sv.upTo(time.Minute)}
+	l.planner = plan.NewPlanner(sv.state, sv.planner, sv.now+l.skew)
+	sv.leader = l
+	for _, s := range sv.shards {
 		s.answers = nil
 	}
 }
 
-func (w *world) restoreFromSnapshot() {
+func (sv *service) restoreFromSnapshot() {
 	restored := new(state.State)
-	data, err := json.Marshal(w.service.state)
+	data, err := json.Marshal(sv.state)
 	if err == nil {
 		err = json.Unmarshal(data, restored)
 	}
 	if err != nil {
-		w.failf("the service's state does not survive a snapshot: %v", err)
+		sv.failf("the service's state does not survive a snapshot: %v", err)
 	}
-	w.service.state = restored
+	sv.state = restored
 }
 
 // depose ends the leader's term. What it had proposed may or may not commit.
-func (w *world) depose() {
-	l := w.service.leader
-	w.service.leader = nil
-	w.logf("the service has no leader")
-	if l != nil && l.proposal != nil && w.chance(0.5) {
-		w.commitChange(l.proposal)
+func (sv *service) depose() {
+	l := sv.leader
+	sv.leader = nil
+	sv.logf("the service has no leader")
+	if l != nil && l.proposal != nil && sv.chance(0.5) {
+		sv.commitChange(l.proposal)
 	}
 }
 
-func (w *world) planSoon(l *leader) {
+func (sv *service) planSoon(l *leader) {
 	if !l.planDue {
 		l.planDue = true
-		delay := max(l.nextChange-w.now, 0)
-		if !w.timed {
-			delay = w.upTo(w.raft)
+		delay := max(l.nextChange-sv.now, 0)
+		if !sv.timed {
+			delay = sv.upTo(sv.raft)
 		}
-		w.after(delay, func() {
+		sv.after(delay, func() {
 			l.planDue = false
-			w.plan()
+			sv.plan()
 		})
 	}
 }
 
-func (w *world) plan() {
-	l := w.service.leader
-	if l == nil || l.proposal != nil || l.pause.covers(w.now) || w.now < l.nextChange {
+func (sv *service) plan() {
+	l := sv.leader
+	if l == nil || l.proposal != nil || l.pause.covers(sv.now) || sv.now < l.nextChange {
 		return
 	}
 	var obeyed bool
 	switch {
 	case l.rebuildDue:
-		l.proposal = w.rebuild(l, w.chance(0.5))
-	case w.stateLost:
-		l.proposal = w.planAfterLoss(l)
+		l.proposal = sv.disaster.rebuild(l, sv.chance(0.5))
+	case sv.disaster.stateLost:
+		l.proposal = sv.disaster.planAfterLoss(l)
 	default:
-		if l.proposal = w.planChecked(l); l.proposal == nil && l.planner.Rebuilder.Halted() == nil {
-			l.proposal, obeyed = w.nextCommand(l), true
+		if l.proposal = sv.planChecked(l); l.proposal == nil && l.planner.Rebuilder.Halted() == nil {
+			l.proposal, obeyed = sv.nextCommand(l), true
 		}
 	}
-	for _, peer := range l.planner.Probes(w.now + l.skew) {
-		if p, checks := w.byName[peer.Node].latest, l.planner.Checks(peer.Node); w.timed {
+	for _, peer := range l.planner.Probes(sv.now + l.skew) {
+		if p, checks := sv.byName[peer.Node].latest, l.planner.Checks(peer.Node); sv.timed {
 			p.sendDown(func() { p.check(checks); p.nudge() })
 		} else if p.peer == peer {
 			p.after(p.node.deaf.remaining(p.now)+p.around(p.hop), func() { p.check(checks); p.beat() })
@@ -132,84 +133,84 @@ func (w *world) plan() {
 	if l.proposal == nil {
 		return
 	}
-	delay := w.around(w.raft)
-	if w.timed {
-		l.nextChange = w.now + time.Duration(min(len(w.nodes), cluster.Heralds))*membership.GapPerSession
-		delay += w.enqueue(l, raftPackets)
+	delay := sv.around(sv.raft)
+	if sv.timed {
+		l.nextChange = sv.now + time.Duration(min(len(sv.nodes), cluster.Heralds))*membership.GapPerSession
+		delay += sv.enqueue(l, raftPackets)
 	}
-	w.after(delay, func() {
-		if w.service.leader != l {
+	sv.after(delay, func() {
+		if sv.leader != l {
 			return
 		}
 		if obeyed {
-			w.service.commands = w.service.commands[1:]
+			sv.commands = sv.commands[1:]
 		}
-		w.commitChange(l.proposal)
+		sv.commitChange(l.proposal)
 		l.proposal = nil
-		w.planSoon(l)
+		sv.planSoon(l)
 	})
 }
 
 // nextCommand returns the change for the oldest command that makes one, which stays queued until that commits.
 // The others take no time, or a burst of them would hold up the operator for longer than a cluster has to settle.
-func (w *world) nextCommand(l *leader) *state.Change {
-	for len(w.service.commands) > 0 {
-		oldest := w.service.commands[0]
+func (sv *service) nextCommand(l *leader) *state.Change {
+	for len(sv.commands) > 0 {
+		oldest := sv.commands[0]
 		change, err := oldest(l.planner)
 		if err != nil {
-			w.logf("a command is refused: %v", err)
-			w.after(10*tick, func() { w.order(oldest) })
+			sv.logf("a command is refused: %v", err)
+			sv.after(10*tick, func() { sv.order(oldest) })
 		}
 		if change != nil {
 			return change
 		}
-		w.service.commands = w.service.commands[1:]
+		sv.commands = sv.commands[1:]
 	}
 	return nil
 }
 
-func (w *world) order(c command) { w.service.commands = append(w.service.commands, c) }
+func (sv *service) order(c command) { sv.commands = append(sv.commands, c) }
 
-func (w *world) commitChange(change *state.Change) {
+func (sv *service) commitChange(change *state.Change) {
 	for _, record := range change.Shards {
-		w.growTo(record.Config.Shard)
+		sv.growTo(record.Config.Shard)
 	}
-	w.observeProofs(change)
-	levels := w.service.state.Levels()
-	if err := w.service.state.Apply(change); err != nil {
-		w.failf("the service cannot apply its own change: %v", err)
+	sv.disaster.observeProofs(change)
+	levels := sv.state.Levels()
+	if err := sv.state.Apply(change); err != nil {
+		sv.failf("the service cannot apply its own change: %v", err)
 	}
-	w.observeLevels(levels, change)
-	w.observeChange(change)
+	sv.auditor.observeLevels(levels, change)
+	sv.disaster.observeChange(change)
 	for _, n := range change.Nodes {
 		if n.State == cluster.NodeSlow {
-			w.counts[SlowNodes]++
+			sv.counts[SlowNodes]++
 		}
 		if n.Destroyed {
-			w.byName[n.Name].declaredDestroyed = true
+			sv.byName[n.Name].declaredDestroyed = true
 		}
-		if w.trace != nil {
-			w.logf("the service records %+v", *n)
+		if sv.trace != nil {
+			sv.logf("the service records %+v", *n)
 		}
 	}
 	for _, record := range change.Shards {
-		if w.trace != nil {
-			w.logf("the service publishes %s, home %v", describeConfig(&record.Config), record.Home)
+		if sv.trace != nil {
+			sv.logf("the service publishes %s, home %v", describeConfig(&record.Config), record.Home)
 		}
 		for _, name := range record.Concerned() {
-			if s := w.byName[name].latest.session; s != nil && !slices.Contains(s.concerns, record.Config.Shard) {
+			if s := sv.byName[name].latest.session; s != nil && !slices.Contains(s.concerns, record.Config.Shard) {
 				s.concerns = append(s.concerns, record.Config.Shard)
 			}
 		}
-		w.observeRecord(record)
-		w.observeConfig(&record.Config)
-		w.maybeAmbush(&record.Config)
+		sv.auditor.observeRecord(record)
+		sv.auditor.observeConfig(&record.Config)
+		sv.nemesis.maybeAmbush(&record.Config)
 	}
-	if w.timed {
-		w.publish(change)
+	if sv.timed {
+		sv.publish(change)
 		return
 	}
-	for _, n := range w.nodes {
+	for _, n := range sv.nodes {
 		n.latest.pushMap()
 	}
 }
@@ -263,11 +264,11 @@ func (p *process) beat() {
 		return
 	}
 	health := p.health()
-	p.nextHeartbeat, p.lastHealth = p.now+p.heartbeatEvery()-tick, health
+	p.nextHeartbeat, p.lastHealth = p.now+p.service.heartbeatEvery()-tick, health
 	p.tell(nil, func(s *session, now time.Duration) {
 		s.closed = s.leader.planner.Heartbeat(now, p.peer, health) != nil
 		if s.leader.planner.HasWork() {
-			p.planSoon(s.leader)
+			p.service.planSoon(s.leader)
 		}
 	})
 	p.reportDisk()
@@ -290,7 +291,7 @@ func (p *process) register() {
 			p.checkAdmitted(&registration)
 			s.concerns = append(s.concerns, s.leader.planner.Concerns(p.peer.Node)...)
 		}
-		p.planSoon(s.leader)
+		p.service.planSoon(s.leader)
 		p.pushMap()
 	})
 	for _, r := range p.places {
@@ -313,7 +314,7 @@ func (p *process) disconnect() {
 	p.tell(nil, func(s *session, now time.Duration) {
 		s.closed = true
 		s.leader.planner.Disconnected(now, p.peer)
-		p.planSoon(s.leader)
+		p.service.planSoon(s.leader)
 	})
 	p.session = nil
 }
@@ -352,7 +353,7 @@ func (p *process) sendReport(report cluster.Report) {
 	}
 	p.tell(&report, func(s *session, now time.Duration) {
 		p.deliverReport(s.leader, now, report)
-		p.planSoon(s.leader)
+		p.service.planSoon(s.leader)
 	})
 }
 
@@ -367,7 +368,7 @@ func (p *process) tell(report *cluster.Report, handle func(s *session, now time.
 			handle(s, p.now+s.leader.skew)
 		}
 	}
-	if report != nil && p.tap != nil && p.tap(envelope{link: link{from: p.node}, report: report, deliver: deliver}) {
+	if report != nil && p.network.tap != nil && p.network.tap(envelope{link: link{from: p.node}, report: report, deliver: deliver}) {
 		return
 	}
 	p.lastDelivery = max(p.lastDelivery, p.node.mute.until, s.leader.pause.until, p.now+p.around(p.hop))
@@ -382,7 +383,7 @@ func (p *process) pushMap() {
 		return
 	}
 	delta, binding := p.service.state.Preview(p.peer.Node, s.concerns), p.service.state.Binding()
-	whole := p.faulty && p.chance(0.5/float64(len(p.nodes)))
+	whole := p.nemesis.active && p.chance(0.5/float64(len(p.nodes)))
 	if s.concerns, s.levelsDue = nil, false; whole {
 		delta = p.service.state.Delta(0)
 	}
@@ -399,7 +400,7 @@ func (p *process) pushMap() {
 			p.pushMap()
 		})
 	}
-	if p.tap == nil || !p.tap(envelope{link: link{to: p.node}, delta: delta, deliver: deliver}) {
+	if p.network.tap == nil || !p.network.tap(envelope{link: link{to: p.node}, delta: delta, deliver: deliver}) {
 		deliver()
 	}
 }

@@ -17,20 +17,20 @@ const patience = 60 * time.Second
 // itself, answers every call, and falls silent.
 func (w *world) settle() {
 	w.logf("the faults stop")
-	w.faulty, w.loss, w.lateness, w.doubling, w.hiccups = false, 0, 0, 0, 0
-	w.elect()
+	w.nemesis.active, w.loss, w.lateness, w.doubling, w.hiccups = false, 0, 0, 0, 0
+	w.service.elect()
 	for _, n := range w.nodes {
 		w.start(n)
 	}
 	// By then every destroyed machine has its successor.
-	w.after(patience/4, w.retireRacks)
+	w.after(patience/4, w.operator.retireRacks)
 	deadline := w.now + patience
 	for probedAt := time.Duration(0); ; {
 		// The service may yet move a replica, which starts the checks afresh.
-		err := cmp.Or(w.finishUpgrade(), w.unsettled())
+		err := cmp.Or(w.operator.finishUpgrade(), w.unsettled())
 		if err == nil {
 			// A machine with an older program may be added during the probe, and is no use until it has been restarted.
-			err = cmp.Or(w.probe(), w.finishUpgrade())
+			err = cmp.Or(w.probe(), w.operator.finishUpgrade())
 		}
 		if errors.Is(err, errNotSilent) {
 			probedAt = w.now
@@ -43,13 +43,13 @@ func (w *world) settle() {
 		if err == nil {
 			return
 		}
-		if w.now > deadline && w.beyondRebuild() {
+		if w.now > deadline && w.disaster.beyondRebuild() {
 			return
 		}
 		if w.now > deadline {
 			w.failf("not settled %v after the faults stopped: %v", patience, err)
 		}
-		w.openLostRanges()
+		w.moves.openLostRanges()
 		w.runFor(2 * tick)
 	}
 }
@@ -69,9 +69,9 @@ func (w *world) unsettled() error {
 	// A rebuild forgets the shards that no node has heard of.
 	if first := w.service.state.Shard(0); w.moveGap > 0 && first.Config.Count == 0 {
 		for _, s := range w.shards[:w.cluster.Shards] {
-			w.thaw(s)
+			w.operator.thaw(s)
 		}
-		w.addShards()
+		w.moves.addShards()
 		return errors.New("the shards have not been added")
 	}
 	for _, s := range w.shards {
@@ -105,10 +105,10 @@ func (w *world) unsettled() error {
 			}
 		}
 	}
-	if w.reopen() {
+	if w.operator.reopen() {
 		return errors.New("a partition is closed")
 	}
-	if err := w.unsettledMove(); err != nil {
+	if err := w.moves.unsettledMove(); err != nil {
 		return err
 	}
 	return w.unsettledCommit()
@@ -140,14 +140,14 @@ func (w *world) probeCalls() (silent bool, _ error) {
 	}
 	var wanted []expected
 	for _, s := range w.shards {
-		w.thaw(s)
+		w.operator.thaw(s)
 		if owned := w.ownedIn(s, s.newest()); int(s.id) >= w.cluster.Shards && len(owned) > 0 {
 			s.partitions = owned[:1]
 		}
 		want := expected{s.newRequest(), s.readsAnswered + len(s.config.Members), s.config.Epoch}
-		w.sendWrite(s, w.byName[s.config.Members[0].Node], want.write)
+		w.application.sendWrite(s, w.byName[s.config.Members[0].Node], want.write)
 		for _, m := range s.config.Members {
-			w.sendRead(s, w.byName[m.Node])
+			w.application.sendRead(s, w.byName[m.Node])
 		}
 		wanted = append(wanted, want)
 	}
@@ -187,7 +187,7 @@ func (w *world) fallsSilent() bool {
 
 func (w *world) atRest() error {
 	// A freeze that was on its way may commit behind the probe's write.
-	if slices.ContainsFunc(w.shards, w.thaw) {
+	if slices.ContainsFunc(w.shards, w.operator.thaw) {
 		return errors.New("a shard is frozen")
 	}
 	for _, n := range w.running() {

@@ -141,22 +141,22 @@ func (s *shard) damagedIn(n *node, run cluster.RunID) bool {
 }
 
 // observeConfig checks and notes what the service has published.
-func (w *world) observeConfig(c *cluster.Config) {
-	s := w.shards[c.Shard]
-	w.checkConfig(s, c)
-	w.checkRacks(s, c)
+func (au *auditor) observeConfig(c *cluster.Config) {
+	s := au.shards[c.Shard]
+	au.checkConfig(s, c)
+	au.checkRacks(s, c)
 	if c.Epoch > s.config.Epoch {
-		s.epochAt = w.now
-		if w.counts[Epochs]++; w.drill != nil {
-			w.drill.noteEpoch(s)
+		s.epochAt = au.now
+		if au.counts[Epochs]++; au.drill != nil {
+			au.drill.noteEpoch(s)
 		}
 		if c.Recovery != nil {
-			w.counts[Seals]++
+			au.counts[Seals]++
 		} else if s.config.Recovery != nil {
-			w.counts[Assemblies]++
+			au.counts[Assemblies]++
 		}
 		for i, m := range c.FullMembers() {
-			n := w.byName[m.Node]
+			n := au.byName[m.Node]
 			if i == 0 && (len(s.heads) == 0 || s.heads[len(s.heads)-1] != n) {
 				s.heads = append(s.heads, n)
 			}
@@ -176,9 +176,9 @@ func (w *world) observeConfig(c *cluster.Config) {
 		s.unopened = append(s.unopened, c.Members)
 	}
 	if len(c.Members) > 0 {
-		s.missing = max(s.missing, w.cluster.Replicas-len(c.Members))
+		s.missing = max(s.missing, au.cluster.Replicas-len(c.Members))
 	}
-	if w.whole(s) {
+	if au.whole(s) {
 		s.missing, s.losses = 0, slices.DeleteFunc(s.losses, func(n *node) bool { return !s.damagedAt(n) })
 	}
 }

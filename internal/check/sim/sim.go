@@ -23,7 +23,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/store/arena"
@@ -60,27 +59,27 @@ func Run(o Options) Result {
 func (w *world) runToEnd() Result {
 	err := w.attempt(func() {
 		if w.upgradeGap > 0 {
-			w.startUpgrade()
+			w.operator.startUpgrade()
 		}
-		w.startClients()
+		w.application.startClients()
 		if w.moveGap > 0 {
-			w.after(0, w.startMoves)
+			w.after(0, w.moves.startMoves)
 		}
 		w.startMixes()
-		w.injectFaults()
+		w.nemesis.injectFaults()
 		w.settle()
-		w.checkExpired()
+		w.auditor.checkExpired()
 		w.checkConsumers()
 		if w.chance(0.4) || w.moveGap > 0 && w.chance(0.5) {
-			w.exceedContract()
+			w.nemesis.exceedContract()
 		} else if w.chance(0.7) {
-			w.crowdDisks()
-			w.scarLogs()
+			w.crowd.crowdDisks()
+			w.nemesis.scarLogs()
 		} else {
-			w.endureCuts()
-			w.scarLogs()
+			w.nemesis.endureCuts()
+			w.nemesis.scarLogs()
 		}
-		w.auditReplicas()
+		w.auditor.auditReplicas()
 	})
 	return Result{Counts: w.counts, Elapsed: w.now, Err: err}
 }
@@ -88,10 +87,10 @@ func (w *world) runToEnd() Result {
 // startMixes begins what goes on beside the clients for as long as there are faults.
 func (w *world) startMixes() {
 	if w.nameGap > 0 {
-		w.after(0, w.keepUsingNames)
+		w.after(0, w.application.keepUsingNames)
 	}
 	if w.restoreGap > 0 {
-		w.after(0, w.keepRestoring)
+		w.after(0, w.operator.keepRestoring)
 	}
 	if w.archiveGap > 0 {
 		w.after(0, func() { w.keepArchiving(nil) })
@@ -108,29 +107,26 @@ type world struct {
 	now    time.Duration
 	events eventQueue
 
-	nodes   []*node
-	byName  map[cluster.NodeName]*node
-	shards  []*shard
-	service service
-	serial  serial
-	disaster
-	moves
+	nodes  []*node
+	byName map[cluster.NodeName]*node
+	shards []*shard
+	serial serial
 	names
-	lockSteps map[*record.LockStep]lockStep
-	// everLevels are the highest that any state of the service has had.
-	everLevels release.Levels
-	cuts       map[link]period
-	// sizes has the bytes of each shard while the disks are crowded, and is nil otherwise.
-	sizes []int64
-	// faulty is set while faults are being injected.
-	faulty bool
-	// tap, if not nil, sees each message first, and may take it over by returning true.
-	tap func(envelope) bool
+
+	// Each of these parts points back to the world, for the clock, the seed and the cluster.
+	service     service
+	network     network
+	application application
+	operator    operator
+	moves       moves
+	nemesis     nemesis
+	disaster    disaster
+	crowd       crowd
+	auditor     auditor
 	// drill, if not nil, is told of epochs, commits and the leader's messages.
 	drill *drill
 
-	runs  uint32
-	arena []byte
+	runs uint32
 	// tables has the memory of all stores.
 	tables *arena.Pool
 	// These are scratch.
@@ -143,19 +139,27 @@ type world struct {
 }
 
 func newWorld(s settings, random *rand.Rand, trace io.Writer) *world {
-	w := &world{settings: s, random: random, trace: trace, byName: map[cluster.NodeName]*node{}, cuts: map[link]period{}}
-	w.serial, w.released = newSerial(), map[[2]uint64]*modelState{}
-	w.latestBegan, w.lockSteps = map[*wire.Request]int64{}, map[*record.LockStep]lockStep{}
+	w := &world{settings: s, random: random, trace: trace, byName: map[cluster.NodeName]*node{}}
+	w.serial, w.latestBegan = newSerial(), map[*wire.Request]int64{}
+	w.service = service{world: w}
+	w.network = network{world: w, cuts: map[link]period{}}
+	w.application = application{world: w}
+	w.operator = operator{world: w, lockSteps: map[*record.LockStep]lockStep{}}
+	w.moves = moves{world: w, released: map[[2]uint64]*modelState{}}
+	w.nemesis = nemesis{world: w}
+	w.disaster = disaster{world: w}
+	w.crowd = crowd{world: w}
+	w.auditor = auditor{world: w}
 	w.logf("%+v", s)
 	for id := range s.cluster.Shards {
 		w.shards = append(w.shards, newShard(cluster.ShardID(id)))
 	}
-	w.namePartitions()
+	w.moves.namePartitions()
 	var err error
 	if w.tables, err = arena.NewPool(0); err != nil {
 		panic(err)
 	}
-	w.startService()
+	w.service.startService()
 	for range s.nodeCount {
 		w.start(w.addNode())
 	}

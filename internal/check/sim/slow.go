@@ -14,11 +14,11 @@ type slowness struct {
 }
 
 // slowDown makes n slow, and now and then its rack or every node too. A spell lasts long enough to be noticed.
-func (w *world) slowDown(n *node, length time.Duration) {
-	gauge, by, spread := pick(w.random, cluster.Sync, cluster.Trip), pick(w.random, 20*ms, 50*ms, 150*ms), pick(w.random, 0, 0, 0, 1, 2)
-	for _, other := range w.nodes {
+func (ns *nemesis) slowDown(n *node, length time.Duration) {
+	gauge, by, spread := pick(ns.random, cluster.Sync, cluster.Trip), pick(ns.random, 20*ms, 50*ms, 150*ms), pick(ns.random, 0, 0, 0, 1, 2)
+	for _, other := range ns.nodes {
 		if other == n || spread == 1 && other.rack == n.rack || spread == 2 {
-			other.slow = slowness{other.slow.extended(w.now, length+4*tick), gauge, by}
+			other.slow = slowness{other.slow.extended(ns.now, length+4*tick), gauge, by}
 		}
 	}
 }

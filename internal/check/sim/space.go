@@ -16,10 +16,10 @@ const (
 )
 
 // fillDisks leaves n with little room or none, and sometimes its neighbours too, as replicas fill together.
-func (w *world) fillDisks(n *node, length time.Duration) {
-	for range pick(w.random, 1, 1, 2, 2*len(w.nodes)) {
-		n.shortage, n.room = n.shortage.extended(w.now, 2*length), pick[int64](w.random, 0, 0, copySize, 3*copySize)
-		n = w.neighbour(n)
+func (ns *nemesis) fillDisks(n *node, length time.Duration) {
+	for range pick(ns.random, 1, 1, 2, 2*len(ns.nodes)) {
+		n.shortage, n.room = n.shortage.extended(ns.now, 2*length), pick[int64](ns.random, 0, 0, copySize, 3*copySize)
+		n = ns.neighbour(n)
 	}
 }
 
@@ -50,7 +50,7 @@ func (p *process) measureDisk() {
 func (p *process) reportDisk() {
 	var d *cluster.Disk
 	switch told := p.session.toldDisk; {
-	case p.sizes != nil:
+	case p.crowd.sizes != nil:
 		if d = p.measure(); reflect.DeepEqual(d, told) {
 			return
 		}
@@ -65,7 +65,7 @@ func (p *process) reportDisk() {
 	}
 	p.tell(nil, func(s *session, now time.Duration) {
 		s.leader.planner.ReportDisk(now, p.peer, *d)
-		p.planSoon(s.leader)
+		p.service.planSoon(s.leader)
 	})
 }
 

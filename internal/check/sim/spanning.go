@@ -26,11 +26,11 @@ func giftValue(key []byte) []byte {
 func credit(key []byte, n int64) wire.Op { return wire.Op{Code: wire.OpCredit, Key: key, N: n} }
 
 // drawPartitions returns the home and some guests. The busiest partitions come often, so that calls meet.
-func (w *world) drawPartitions(home []byte) [][]byte {
+func (app *application) drawPartitions(home []byte) [][]byte {
 	partitions := [][]byte{home}
-	for guests := pick(w.random, 1, 1, 2, 4); len(partitions) <= min(guests, len(w.partitions)-1); {
-		s := pick(w.random, w.shards[0], pick(w.random, w.shards...))
-		if p := w.drawPartition(s); !slices.ContainsFunc(partitions, func(other []byte) bool { return bytes.Equal(other, p) }) {
+	for guests := pick(app.random, 1, 1, 2, 4); len(partitions) <= min(guests, len(app.moves.partitions)-1); {
+		s := pick(app.random, app.shards[0], pick(app.random, app.shards...))
+		if p := app.drawPartition(s); !slices.ContainsFunc(partitions, func(other []byte) bool { return bytes.Equal(other, p) }) {
 			partitions = append(partitions, p)
 		}
 	}
@@ -53,22 +53,22 @@ func (b *body) in(r *wire.Request, partition []byte, part body) {
 }
 
 // drawSpanning gives a write a body over several partitions.
-func (w *world) drawSpanning(r *wire.Request) {
-	partitions := w.drawPartitions(r.Partition)
-	w.random.Shuffle(len(partitions), func(i, j int) { partitions[i], partitions[j] = partitions[j], partitions[i] })
+func (app *application) drawSpanning(r *wire.Request) {
+	partitions := app.drawPartitions(r.Partition)
+	app.random.Shuffle(len(partitions), func(i, j int) { partitions[i], partitions[j] = partitions[j], partitions[i] })
 	var b body
-	price, wrapped := 1+w.random.Int64N(9), gift(w.random.IntN(gifts))
+	price, wrapped := 1+app.random.Int64N(9), gift(app.random.IntN(gifts))
 	for i, p := range partitions {
-		seen, player := w.drawSeen(w.shardOf(p), p), gold(w.random.IntN(players))
-		switch w.random.IntN(8) {
+		seen, player := app.drawSeen(app.shardOf(p), p), gold(app.random.IntN(players))
+		switch app.random.IntN(8) {
 		case 0:
 			b.in(r, p, ops(spend(player, price), credit(mint, price)))
 		case 1, 2:
-			b.in(r, p, ops(credit(mint, -price), pick(w.random, credit, credit, add)(player, price)))
+			b.in(r, p, ops(credit(mint, -price), pick(app.random, credit, credit, add)(player, price)))
 		case 3:
-			b.in(r, p, body{[]wire.Op{pick(w.random, unchanged(seen, player), unchangedUnder(seen, "gift/"))}, []wire.Op{get(player)}})
+			b.in(r, p, body{[]wire.Op{pick(app.random, unchanged(seen, player), unchangedUnder(seen, "gift/"))}, []wire.Op{get(player)}})
 		case 4, 5:
-			b.in(r, p, pick(w.random, w.drawTransaction(seen), w.drawTransaction(seen), ops(credit(numbered("mail/", w.random.IntN(letters)), 1))))
+			b.in(r, p, pick(app.random, app.drawTransaction(seen), app.drawTransaction(seen), ops(credit(numbered("mail/", app.random.IntN(letters)), 1))))
 		default:
 			if _, has := seen[string(wrapped)]; !has {
 				b.in(r, p, ops(wire.Op{Code: wire.OpPut, Key: wrapped, Value: giftValue(wrapped)}))
@@ -82,10 +82,10 @@ func (w *world) drawSpanning(r *wire.Request) {
 	b.encodeInto(r)
 }
 
-func (w *world) drawSpanningRead(r *wire.Request) {
+func (app *application) drawSpanningRead(r *wire.Request) {
 	var b body
-	for _, p := range w.drawPartitions(r.Partition) {
-		b.in(r, p, w.drawQueries(w.drawSeen(w.shardOf(p), p)))
+	for _, p := range app.drawPartitions(r.Partition) {
+		b.in(r, p, app.drawQueries(app.drawSeen(app.shardOf(p), p)))
 	}
 	b.encodeInto(r)
 	r.Queued = true
@@ -112,44 +112,44 @@ func changesIn(r *wire.Request, partition []byte) *wire.Request {
 }
 
 // sendBids sends a few commits of one home that change the same keys of a guest, so that their holds follow each other.
-func (w *world) sendBids(s *shard, head *node) {
-	home := w.drawPartition(s)
-	guest, player, letter := w.drawPartitions(home)[1], gold(w.random.IntN(players)), numbered("mail/", w.random.IntN(letters))
-	for range 2 + w.random.IntN(3) {
-		id, price := s.newRequest(), 1+w.random.Int64N(9)
+func (app *application) sendBids(s *shard, head *node) {
+	home := app.drawPartition(s)
+	guest, player, letter := app.drawPartitions(home)[1], gold(app.random.IntN(players)), numbered("mail/", app.random.IntN(letters))
+	for range 2 + app.random.IntN(3) {
+		id, price := s.newRequest(), 1+app.random.Int64N(9)
 		r := s.requests[id-1]
 		r.Partition = home
-		b := pick(w.random, body{}, body{}, ops(spend(player, price), credit(mint, price)))
-		b.in(r, guest, pick(w.random, ops(spend(player, price), credit(mint, price)), ops(credit(mint, -price), pick(w.random, credit, add)(player, price))))
-		put := wire.Op{Code: wire.OpPut, Key: letter, Value: w.drawValue()}
-		b.in(r, guest, pick(w.random, body{}, ops(put), ops(wire.Op{Code: wire.OpDelete, Key: letter}), ops(credit(letter, 1)), ops(get(player))))
+		b := pick(app.random, body{}, body{}, ops(spend(player, price), credit(mint, price)))
+		b.in(r, guest, pick(app.random, ops(spend(player, price), credit(mint, price)), ops(credit(mint, -price), pick(app.random, credit, add)(player, price))))
+		put := wire.Op{Code: wire.OpPut, Key: letter, Value: app.drawValue()}
+		b.in(r, guest, pick(app.random, body{}, ops(put), ops(wire.Op{Code: wire.OpDelete, Key: letter}), ops(credit(letter, 1)), ops(get(player))))
 		b.encodeInto(r)
-		w.sendWrite(s, head, id)
+		app.sendWrite(s, head, id)
 	}
 }
 
 // sendPayment sends a commit that credits keys of a guest, and at about the time of its vote calls that use those keys there.
-func (w *world) sendPayment(s *shard, head *node) {
-	id, price := s.newRequest(), 1+w.random.Int64N(9)
-	r, player, letter := s.requests[id-1], gold(w.random.IntN(players)), numbered("mail/", w.random.IntN(letters))
-	guest := w.drawPartitions(r.Partition)[1]
+func (app *application) sendPayment(s *shard, head *node) {
+	id, price := s.newRequest(), 1+app.random.Int64N(9)
+	r, player, letter := s.requests[id-1], gold(app.random.IntN(players)), numbered("mail/", app.random.IntN(letters))
+	guest := app.drawPartitions(r.Partition)[1]
 	var b body
 	b.in(r, guest, ops(credit(mint, -price), credit(player, price)))
-	b.in(r, guest, pick(w.random, body{}, body{}, ops(credit(letter, 1))))
+	b.in(r, guest, pick(app.random, body{}, body{}, ops(credit(letter, 1))))
 	b.encodeInto(r)
-	w.sendWrite(s, head, id)
-	there := w.shardOf(guest)
+	app.sendWrite(s, head, id)
+	there := app.shardOf(guest)
 	for range 3 {
-		w.after(w.upTo(8*w.hop+2*w.sync), func() {
-			if !w.faulty || len(there.heads) == 0 {
+		app.after(app.upTo(8*app.hop+2*app.sync), func() {
+			if !app.nemesis.active || len(there.heads) == 0 {
 				return
 			}
 			id := there.newRequest()
 			local := there.requests[id-1]
 			local.Partition = guest
-			put := ops(wire.Op{Code: wire.OpPut, Key: letter, Value: w.drawValue()})
-			pick(w.random, ops(spend(player, price), add(mint, price)), ops(add(mint, -price), add(player, price)), put).encodeInto(local)
-			w.sendWrite(there, there.heads[len(there.heads)-1], id)
+			put := ops(wire.Op{Code: wire.OpPut, Key: letter, Value: app.drawValue()})
+			pick(app.random, ops(spend(player, price), add(mint, price)), ops(add(mint, -price), add(player, price)), put).encodeInto(local)
+			app.sendWrite(there, there.heads[len(there.heads)-1], id)
 		})
 	}
 }
@@ -185,16 +185,16 @@ func (d *database) checkPaidOnce(x *execution, guest []byte, call *wire.Request)
 }
 
 // retryLost repeats the decisions among some lost entries, once their shard is open again.
-func (w *world) retryLost(s *shard, lost []committed) {
+func (app *application) retryLost(s *shard, lost []committed) {
 	if !s.config.Open {
-		w.after(tick, func() { w.retryLost(s, lost) })
+		app.after(tick, func() { app.retryLost(s, lost) })
 		return
 	}
 	for _, c := range lost {
 		for _, step := range c.steps {
 			if r := step.request; step.attempts != nil && step.reply != nil {
-				for _, again := range [...]*wire.Request{r, w.drawOtherRun(r)} {
-					w.after(w.upTo(pick(w.random, 4*tick, time.Second)), func() { w.send(s, s.heads[len(s.heads)-1], requestIDIn(r), again) })
+				for _, again := range [...]*wire.Request{r, app.drawOtherRun(r)} {
+					app.after(app.upTo(pick(app.random, 4*tick, time.Second)), func() { app.send(s, s.heads[len(s.heads)-1], requestIDIn(r), again) })
 				}
 			}
 		}
@@ -202,11 +202,11 @@ func (w *world) retryLost(s *shard, lost []committed) {
 }
 
 // drawOtherRun returns a resolve of a call, or another run of an update.
-func (w *world) drawOtherRun(call *wire.Request) *wire.Request {
+func (app *application) drawOtherRun(call *wire.Request) *wire.Request {
 	again := *call
-	if again.Kind, again.Spans, again.Guards, again.Ops = wire.KindResolve, false, nil, nil; call.Kind == wire.KindUpdate && w.chance(0.7) {
+	if again.Kind, again.Spans, again.Guards, again.Ops = wire.KindResolve, false, nil, nil; call.Kind == wire.KindUpdate && app.chance(0.7) {
 		again.Kind = wire.KindUpdate
-		w.drawSpanning(&again)
+		app.drawSpanning(&again)
 	}
 	return &again
 }

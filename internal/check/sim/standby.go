@@ -69,7 +69,7 @@ func (w *world) keepArchiving(b *standby) {
 		b.promote()
 		b = nil
 	}
-	if w.faulty {
+	if w.nemesis.active {
 		w.after(w.upTo(2*w.archiveGap), func() { w.keepArchiving(b) })
 	} else if b != nil {
 		b.promote()

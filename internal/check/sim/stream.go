@@ -56,13 +56,13 @@ type neighbour struct {
 
 // enqueue returns how long packets take to get through the leader's machine.
 // Both directions share the queue, since each frame that arrives is acknowledged.
-func (w *world) enqueue(l *leader, packets int) time.Duration {
-	if w.packetRate <= 0 {
+func (sv *service) enqueue(l *leader, packets int) time.Duration {
+	if sv.packetRate <= 0 {
 		return 0
 	}
-	l.idleAt = max(l.idleAt, w.now) + time.Duration(packets)*time.Second/time.Duration(w.packetRate)
-	w.drill.report.LongestQueue = max(w.drill.report.LongestQueue, l.idleAt-w.now)
-	return l.idleAt - w.now
+	l.idleAt = max(l.idleAt, sv.now) + time.Duration(packets)*time.Second/time.Duration(sv.packetRate)
+	sv.drill.report.LongestQueue = max(sv.drill.report.LongestQueue, l.idleAt-sv.now)
+	return l.idleAt - sv.now
 }
 
 func (p *process) findNeighbour(other *process) int {
@@ -94,7 +94,7 @@ func (p *process) tickStream() {
 	for i := range p.neighbours {
 		n := &p.neighbours[i]
 		wasSilent := n.silent
-		if n.quiet += int(tick / mesh.TickEvery); !p.blocked(link{n.other.node, p.node}, tick) && n.other.findNeighbour(p) >= 0 {
+		if n.quiet += int(tick / mesh.TickEvery); !p.network.blocked(link{n.other.node, p.node}, tick) && n.other.findNeighbour(p) >= 0 {
 			n.quiet = min(n.quiet, 0)
 		}
 		if n.silent = n.quiet >= cmp.Or(p.silentTicks, mesh.SilentTicks); n.silent != wasSilent {
@@ -131,7 +131,7 @@ func (p *process) sendUp() {
 		return
 	}
 	if hello {
-		p.session, p.interval, reports = &session{leader: l}, p.heartbeatEvery(), nil
+		p.session, p.interval, reports = &session{leader: l}, p.service.heartbeatEvery(), nil
 		for _, r := range p.places {
 			if r.report != nil {
 				reports = append(reports, *r.report)
@@ -147,7 +147,7 @@ func (p *process) sendUp() {
 	}
 	p.tell(nil, func(s *session, _ time.Duration) {
 		p.drill.received = append(p.drill.received, p.now)
-		p.world.after(p.enqueue(l, 1), func() {
+		p.world.after(p.service.enqueue(l, 1), func() {
 			if p.service.leader == l {
 				p.takeFrame(s, hello, health, reports)
 			}
@@ -180,7 +180,7 @@ func (p *process) takeFrame(s *session, hello bool, health cluster.Health, repor
 	}
 	s.asked = true
 	if p.queueUpdate(); hello || planner.HasWork() {
-		p.planSoon(s.leader)
+		p.service.planSoon(s.leader)
 	}
 }
 
@@ -191,7 +191,7 @@ func (p *process) sendDown(arrive func()) {
 		return
 	}
 	p.drill.sent = append(p.drill.sent, p.now)
-	p.downAt = max(p.downAt, p.now+p.enqueue(l, 1)+p.around(p.hop))
+	p.downAt = max(p.downAt, p.now+p.service.enqueue(l, 1)+p.around(p.hop))
 	p.after(p.downAt-p.now, func() {
 		if p.service.leader == l && !p.node.deaf.covers(p.now) {
 			arrive()
@@ -199,8 +199,8 @@ func (p *process) sendDown(arrive func()) {
 	})
 }
 
-func (w *world) heartbeatEvery() time.Duration {
-	return w.planner.HeartbeatEvery(w.service.state.NodeCount())
+func (sv *service) heartbeatEvery() time.Duration {
+	return sv.planner.HeartbeatEvery(sv.state.NodeCount())
 }
 
 // sendPaced sends a frame that also names the gap between heartbeats.
@@ -208,7 +208,7 @@ func (p *process) sendPaced(arrive func()) {
 	if !p.connected() {
 		return
 	}
-	interval := p.heartbeatEvery()
+	interval := p.service.heartbeatEvery()
 	p.sendDown(func() {
 		p.interval = interval
 		arrive()
@@ -228,18 +228,18 @@ func (p *process) sendPreview() {
 }
 
 // publish passes a committed change on.
-func (w *world) publish(change *state.Change) {
+func (sv *service) publish(change *state.Change) {
 	for _, n := range change.Nodes {
-		w.byName[n.Name].latest.sendPreview()
+		sv.byName[n.Name].latest.sendPreview()
 	}
 	for _, record := range change.Shards {
 		for _, name := range record.Concerned() {
-			if p := w.byName[name].latest; p.connected() && len(p.session.concerns) > 0 {
+			if p := sv.byName[name].latest; p.connected() && len(p.session.concerns) > 0 {
 				p.sendPreview()
 			}
 		}
 	}
-	for _, n := range w.nodes {
+	for _, n := range sv.nodes {
 		n.latest.queueUpdate()
 	}
 }
@@ -271,11 +271,11 @@ func (p *process) queueUpdate() {
 }
 
 // replaceLeader kills the leader. Its successor tells every node, and they all greet it.
-func (w *world) replaceLeader() {
-	w.depose()
-	w.after(w.electionTime(), func() {
-		w.elect()
-		for _, n := range w.nodes {
+func (sv *service) replaceLeader() {
+	sv.depose()
+	sv.after(sv.electionTime(), func() {
+		sv.elect()
+		for _, n := range sv.nodes {
 			p := n.latest
 			p.sendDown(func() {
 				p.session = nil

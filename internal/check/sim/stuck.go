@@ -4,15 +4,15 @@ import "time"
 
 // stickReplica stops one of n's replicas, while the node goes on with its heartbeats and
 // its other chains. The loss of another member then asks it to take an epoch.
-func (w *world) stickReplica(n *node, length time.Duration) {
+func (ns *nemesis) stickReplica(n *node, length time.Duration) {
 	if len(n.latest.replicas) == 0 {
 		return
 	}
-	r := pick(w.random, n.latest.replicas...)
-	length += w.upTo(4 * w.planner.Patience)
-	pick(w.random, r.stick, r.hang)(length)
-	if members := r.shard.config.Members; len(members) > 0 && w.chance(0.5) {
-		w.outage(w.byName[pick(w.random, members...).Node], false, w.upTo(length))
+	r := pick(ns.random, n.latest.replicas...)
+	length += ns.upTo(4 * ns.planner.Patience)
+	pick(ns.random, r.stick, r.hang)(length)
+	if members := r.shard.config.Members; len(members) > 0 && ns.chance(0.5) {
+		ns.outage(ns.byName[pick(ns.random, members...).Node], false, ns.upTo(length))
 	}
 }
 

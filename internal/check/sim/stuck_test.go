@@ -19,7 +19,7 @@ func TestAMemberThatTakesNoEpochIsReplaced(t *testing.T) {
 					members := s.members()
 					victim := members[place]
 					s.replicaAt(victim).stick(50 * time.Second)
-					s.outage(members[(place+1)%3], false, 50*time.Second)
+					s.nemesis.outage(members[(place+1)%3], false, 50*time.Second)
 					began := s.now
 					s.evicted(victim)
 					s.require(s.now-began < 2*time.Second, "the shard waited too long")
@@ -40,7 +40,7 @@ func TestAStuckReplicaReturnsAsSoonAsItMoves(t *testing.T) {
 		s.write()
 		members := s.members()
 		s.replicaAt(members[1]).stick(3 * time.Second)
-		s.outage(members[2], false, 20*time.Second)
+		s.nemesis.outage(members[2], false, 20*time.Second)
 		s.evicted(members[1])
 		s.runFor(2500 * ms)
 		s.require(s.config.Index(members[1].latest.peer) >= 0, "it is still kept out")
@@ -52,7 +52,7 @@ func TestTheOnlyFullMemberIsWaitedFor(t *testing.T) {
 		s.write()
 		members := s.members()
 		s.replicaAt(members[0]).stick(5 * time.Second)
-		s.outage(members[1], false, 20*time.Second)
+		s.nemesis.outage(members[1], false, 20*time.Second)
 		s.runFor(4 * time.Second)
 		s.require(s.config.Recovery == nil && s.members()[0] == members[0], "the chain gave up its only full copy")
 		s.write()
@@ -63,7 +63,7 @@ func TestNobodyIsReplacedWhileNoMemberHasTakenTheEpoch(t *testing.T) {
 	play(t, 6, 3, func(s script) {
 		s.write()
 		members, epoch := s.members(), s.config.Epoch
-		s.outage(members[2], false, 20*time.Second)
+		s.nemesis.outage(members[2], false, 20*time.Second)
 		s.await("a stand-in", func() bool { return s.config.Epoch > epoch })
 		reports := s.hold(func(e envelope) bool { return e.report != nil })
 		s.runFor(5 * time.Second)

@@ -20,76 +20,76 @@ func (w *world) olderProgram() release.Level {
 
 // startUpgrade has an operator replace programs, forward and back, and try to raise the level at any moment.
 // That goes on whenever there are faults.
-func (w *world) startUpgrade() {
+func (op *operator) startUpgrade() {
 	wanted := release.Highest
 	var loop func()
 	loop = func() {
-		if w.after(w.upTo(2*w.upgradeGap), loop); !w.faulty {
+		if op.after(op.upTo(2*op.upgradeGap), loop); !op.nemesis.active {
 			return
 		}
-		if w.chance(0.15) {
-			wanted = pick(w.random, release.Highest, release.Highest, w.olderProgram())
+		if op.chance(0.15) {
+			wanted = pick(op.random, release.Highest, release.Highest, op.olderProgram())
 		}
-		if w.chance(0.5) {
-			w.orderUpgrade()
+		if op.chance(0.5) {
+			op.orderUpgrade()
 		}
-		others := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.destroyed || n.program == wanted })
+		others := slices.DeleteFunc(slices.Clone(op.nodes), func(n *node) bool { return n.destroyed || n.program == wanted })
 		if len(others) == 0 {
 			return
 		}
-		first, byRack := pick(w.random, others...), w.chance(0.3)
+		first, byRack := pick(op.random, others...), op.chance(0.3)
 		for _, n := range others {
 			if n == first || byRack && n.rack == first.rack {
-				w.replaceProgram(n, wanted)
+				op.replaceProgram(n, wanted)
 			}
 		}
 	}
-	w.after(w.upTo(w.faultTime/2), loop)
+	op.after(op.upTo(op.faultTime/2), loop)
 }
 
-func (w *world) orderUpgrade() {
-	w.order(func(p *plan.Planner) (*state.Change, error) {
+func (op *operator) orderUpgrade() {
+	op.service.order(func(p *plan.Planner) (*state.Change, error) {
 		return unlessRefused(p.Upgrader.Upgrade(release.Highest)), nil
 	})
 }
 
 // replaceProgram also restarts the node, unless the operator cannot reach it.
-func (w *world) replaceProgram(n *node, knows release.Level) {
-	w.logf("%s gets the program of level %d", n.name, knows)
+func (op *operator) replaceProgram(n *node, knows release.Level) {
+	op.logf("%s gets the program of level %d", n.name, knows)
 	if knows < n.program {
-		w.counts[Downgrades]++
+		op.counts[Downgrades]++
 	}
 	switch n.program = knows; {
-	case n.latest.dead || w.outOfTouch(n):
-	case w.chance(0.5):
-		w.leave(n, w.upTo(tick))
+	case n.latest.dead || op.outOfTouch(n):
+	case op.chance(0.5):
+		op.nemesis.leave(n, op.upTo(tick))
 	default:
-		w.outage(n, false, w.upTo(tick))
+		op.nemesis.outage(n, false, op.upTo(tick))
 	}
 }
 
 // finishUpgrade does what status asks of an operator once a level is pinned, and returns a reason while anything is left.
-func (w *world) finishUpgrade() error {
-	wanted := w.everLevels.Pinned
-	if w.upgradesInTheEnd {
+func (op *operator) finishUpgrade() error {
+	wanted := op.auditor.everLevels.Pinned
+	if op.upgradesInTheEnd {
 		wanted = release.Highest
 	}
 	var err error
-	for _, n := range w.nodes {
+	for _, n := range op.nodes {
 		if n.program = max(n.program, wanted); !n.latest.dead && n.latest.knows < wanted {
-			w.outage(n, false, tick)
+			op.nemesis.outage(n, false, tick)
 			err = errors.New("a node runs too old a program")
 		}
 	}
-	if w.upgradesInTheEnd && w.service.state.Level() < wanted {
-		w.orderUpgrade()
+	if op.upgradesInTheEnd && op.service.state.Level() < wanted {
+		op.orderUpgrade()
 		return errors.New("the upgrade does not end")
 	}
-	levels := w.service.state.Levels()
+	levels := op.service.state.Levels()
 	if levels.InForce < levels.Pinned {
 		return fmt.Errorf("level %d is not put in force", levels.Pinned)
 	}
-	for _, n := range w.running() {
+	for _, n := range op.running() {
 		if n.disk.levels.InForce > levels.InForce {
 			return fmt.Errorf("the level has fallen: %s has %+v, and the service %+v", n.name, n.disk.levels, levels)
 		}

@@ -14,7 +14,7 @@ func TestADeposedHeadSendsItsOldChainNothingOfANewLevel(t *testing.T) {
 	playWith(t, mixed, func(s script) {
 		head, older := s.members()[0], s.members()[1]
 		older.program = release.Highest - 1
-		s.outage(older, false, tick)
+		s.nemesis.outage(older, false, tick)
 		s.await("its return", func() bool {
 			return !older.latest.dead && s.unsettled() == nil && s.members()[1] == older && s.leading()
 		})
@@ -22,14 +22,14 @@ func TestADeposedHeadSendsItsOldChainNothingOfANewLevel(t *testing.T) {
 			n.mute, n.latest.session = n.mute.extended(s.now, 20*time.Second), nil
 			for _, other := range s.nodes {
 				if other != head && other != older {
-					s.cut(link{n, other}, 20*time.Second)
-					s.cut(link{other, n}, 20*time.Second)
+					s.network.cut(link{n, other}, 20*time.Second)
+					s.network.cut(link{other, n}, 20*time.Second)
 				}
 			}
 		}
 		s.evicted(head)
 		s.runFor(3 * time.Second)
-		s.orderUpgrade()
+		s.operator.orderUpgrade()
 		s.await("the notice", func() bool { return head.disk.levels.InForce == release.Highest })
 		s.propose(head)
 		s.runFor(time.Second)

@@ -25,7 +25,7 @@ func (s script) failTargetAt(step int) {
 	target := script{s.world, s.shards[1]}
 	for s.config.Epoch < target.config.Epoch+8 {
 		head := s.members()[0]
-		s.outage(head, false, time.Second)
+		s.nemesis.outage(head, false, time.Second)
 		s.evicted(head)
 		s.await("a whole chain", func() bool { return s.unsettled() == nil && s.leading() && target.leading() })
 	}
@@ -33,10 +33,10 @@ func (s script) failTargetAt(step int) {
 	head, start, end := target.members()[0], len(target.executed), s.now+time.Second
 	// The order must not go to a former head.
 	s.heads = s.heads[len(s.heads)-1:]
-	s.orderMove(s.shard, server.MoveOrder{Begin: &cluster.Ownership{HashRange: cluster.HashOfBytes(s.shard.partitions[1]).Alone(), Shard: 1}})
+	s.moves.orderMove(s.shard, server.MoveOrder{Begin: &cluster.Ownership{HashRange: cluster.HashOfBytes(s.shard.partitions[1]).Alone(), Shard: 1}})
 	reached := func() bool { return len(target.executed) >= start+step || s.now > end }
 	// A session with the service loses nothing unless it breaks.
-	s.tap = func(e envelope) bool { return e.message != nil && reached() }
+	s.network.tap = func(e envelope) bool { return e.message != nil && reached() }
 	s.await("the step", reached)
 	target.propose(head)
 	s.runFor(5 * ms)
@@ -44,12 +44,12 @@ func (s script) failTargetAt(step int) {
 	for _, x := range target.executed {
 		issued = max(issued, x.after.version)
 	}
-	s.outage(head, true, 10*time.Second)
+	s.nemesis.outage(head, true, 10*time.Second)
 	s.runFor(10 * ms)
-	s.tap = nil
+	s.network.tap = nil
 	target.evicted(head)
 	target.write()
 	s.require(target.newest().version > issued, fmt.Sprint("the new head issues ", target.newest().version, ", and the old one had come to ", issued))
 	s.settle()
-	s.auditReplicas()
+	s.auditor.auditReplicas()
 }
