@@ -195,21 +195,6 @@ func (ns *nemesis) isolate(n *node, length time.Duration) {
 	n.isolation, n.mute, n.deaf = n.isolation.extended(ns.now, length), n.mute.extended(ns.now, length), n.deaf.extended(ns.now, length)
 }
 
-// cut loses everything on l for a while. Each end may or may not be told afterwards.
-func (nw *network) cut(l link, length time.Duration) {
-	nw.cuts[l] = nw.cuts[l].extended(nw.now, length)
-	nw.after(length, func() {
-		if !nw.cuts[l].covers(nw.now) {
-			delete(nw.cuts, l)
-		}
-		for _, end := range [...]link{l, {l.to, l.from}} {
-			if nw.chance(0.5) {
-				nw.resetLink(end)
-			}
-		}
-	})
-}
-
 // shardsOf returns the shards that involve n.
 func (w *world) shardsOf(n *node) []*shard {
 	return slices.DeleteFunc(slices.Clone(w.shards), func(s *shard) bool { return !s.involves(n) })

@@ -202,3 +202,18 @@ func (nw *network) resetLink(l link) {
 		}
 	})
 }
+
+// cut loses everything on l for a while. Each end may or may not be told afterwards.
+func (nw *network) cut(l link, length time.Duration) {
+	nw.cuts[l] = nw.cuts[l].extended(nw.now, length)
+	nw.after(length, func() {
+		if !nw.cuts[l].covers(nw.now) {
+			delete(nw.cuts, l)
+		}
+		for _, end := range [...]link{l, {l.to, l.from}} {
+			if nw.chance(0.5) {
+				nw.resetLink(end)
+			}
+		}
+	})
+}
