@@ -6,6 +6,7 @@ import (
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/prefetch"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 )
@@ -24,7 +25,7 @@ type answers struct {
 	runs    []run
 	calls   int
 	// sending is made at the first send, and stays with the space.
-	sending *encoder[encodedRun]
+	sending *transport.Encoder[encodedRun]
 }
 
 type encodedRun []byte
@@ -52,12 +53,12 @@ func (a *answers) add(call *store.Call, reply []byte) {
 // send sends the answers and leaves a empty.
 func (a *answers) send(shard cluster.ShardID) {
 	if a.sending == nil {
-		a.sending = new(encoder[encodedRun])
+		a.sending = new(transport.Encoder[encodedRun])
 	}
 	for _, r := range a.runs {
-		r.client.send(shard, r.calls, a.sending.of(a.encoded[r.start:r.end]))
+		r.client.send(shard, r.calls, a.sending.Of(a.encoded[r.start:r.end]))
 	}
-	a.sending.value = nil
+	a.sending.Of(nil) // lets go of the space
 	a.reset()
 }
 

@@ -24,7 +24,7 @@ func (h host) Send(to cluster.Peer, m *chain.Message) {
 	if m.Unhurried {
 		h.set.Peers.SendLater(to, h.shard, m.Append)
 	} else {
-		h.set.Peers.Send(to, h.shard, h.sending.of(m))
+		h.set.Peers.Send(to, h.shard, h.sending.Of(m))
 	}
 }
 

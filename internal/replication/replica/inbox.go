@@ -37,7 +37,7 @@ type inbox struct {
 
 	mu      spin.Mutex
 	pending events
-	packer  packer
+	packer  transport.Packer
 	lease   ledger.Lease
 }
 
@@ -61,7 +61,7 @@ func (in *inbox) do(task func()) {
 func (in *inbox) deliver(from cluster.Peer, body []byte, b *buffer.Buffer) {
 	in.mu.Lock()
 	if in.pending.bytes < transport.MaxFrame {
-		body, b = in.packer.keep(body, b)
+		body, b = in.packer.Keep(body, b)
 		in.pending.messages = append(in.pending.messages, message{from, body, b})
 		in.pending.bytes += len(body)
 		in.lease.Track(in.pending.bytes)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"runtime"
 	"slices"
 	"strconv"
@@ -11,25 +10,7 @@ import (
 	"weak"
 
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
 )
-
-func TestASmallBodyKeepsNoChunkOfTheStream(t *testing.T) {
-	chunk := bytes.Repeat([]byte("a message, and those of other chains"), wire.Large)
-	var p packer
-	var kept [][]byte
-	for size := 1; size < 2*wire.Large; size += 1 + size/4 {
-		body, _ := p.keep(chunk[:size], nil)
-		if kept = append(kept, body); (&body[0] == &chunk[0]) != (size >= wire.Large) {
-			t.Fatalf("a body of %d bytes is at %p, and the chunk at %p", size, body, chunk)
-		}
-	}
-	for _, body := range kept {
-		if !bytes.HasPrefix(chunk, body) {
-			t.Fatalf("a body of %d bytes was overwritten", len(body))
-		}
-	}
-}
 
 func TestEntriesThatCannotCommitKeepFewChunksOfTheStream(t *testing.T) {
 	const entries = 100

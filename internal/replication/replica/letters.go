@@ -127,7 +127,7 @@ type envelope struct {
 func (e envelope) Append(b []byte) []byte { return append(append(b, e.kind), e.body...) }
 
 func (r *replica) sendLetter(to cluster.Peer, shard cluster.ShardID, e envelope, unhurried bool) {
-	switch s, encode := r.set, r.writes.posting.of(e); {
+	switch s, encode := r.set, r.writes.posting.Of(e); {
 	case to == s.Self:
 		s.Deliver(to, shard, encode(make([]byte, 0, 1+len(e.body))), nil)
 	case unhurried:
@@ -135,7 +135,7 @@ func (r *replica) sendLetter(to cluster.Peer, shard cluster.ShardID, e envelope,
 	default:
 		s.Peers.Send(to, shard, encode)
 	}
-	r.writes.posting.value.body = nil
+	r.writes.posting.Clear()
 }
 
 // hear keeps a letter for the next entry. It loses it if a whole frame's worth is waiting.

@@ -4,11 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/ring"
-	"example.com/catena/internal/base/wire"
 )
 
 // A write is admitted at its head. A large one reserves its memory before it is read, and keeps that until it
@@ -140,29 +138,4 @@ func (r *replica) probe() {
 	if _, window := r.headLimits(); entries == 0 && window > 0 {
 		r.proposeRecord(nil, func(error) {})
 	}
-}
-
-// packer copies small bodies next to each other. Where they were read, each would keep a whole
-// chunk of its stream in memory, so a few of one chain's messages would keep all other chains' too.
-type packer struct {
-	room   []byte
-	buffer *buffer.Buffer
-}
-
-// keep returns body or a copy of it, and its buffer with a hold for the caller.
-func (p *packer) keep(body []byte, in *buffer.Buffer) ([]byte, *buffer.Buffer) {
-	if len(body) >= wire.Large {
-		return body, in.Retain()
-	}
-	if len(body) > buffer.Least/2 {
-		own, b := buffer.New(len(body))
-		return append(own, body...), b
-	}
-	if len(body) > cap(p.room) {
-		p.buffer.Release()
-		p.room, p.buffer = buffer.New(buffer.Least)
-	}
-	kept := append(p.room, body...)
-	p.room = kept[len(kept):]
-	return kept[:len(kept):len(kept)], p.buffer.Retain()
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/spin"
+	"example.com/catena/internal/base/transport"
 )
 
 // maxQueueDelay is how far behind a queue may be and still accept calls. It is
@@ -32,7 +33,7 @@ type queue struct {
 	frames []frame
 	bytes  int
 	wakeAt int // bytes that the replica is waiting for
-	packer packer
+	packer transport.Packer
 	// lease holds bytes.
 	lease ledger.Lease
 }
@@ -44,7 +45,7 @@ func (q *queue) push(f frame, limit int) (accepted, wake bool) {
 	if len(q.frames) > 0 && (q.bytes >= limit || f.arrived-q.frames[0].arrived > maxQueueDelay) {
 		return false, false
 	}
-	f.body, f.buffer = q.packer.keep(f.body, f.buffer)
+	f.body, f.buffer = q.packer.Keep(f.body, f.buffer)
 	q.frames, q.bytes = append(q.frames, f), q.bytes+len(f.body)
 	q.lease.Track(q.bytes)
 	if q.wakeAt == math.MaxInt || !q.hasLocked(q.wakeAt) {

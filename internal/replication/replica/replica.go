@@ -9,6 +9,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/release"
 	"example.com/catena/internal/base/ring"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/store"
 )
@@ -82,7 +83,7 @@ type shardCopy struct {
 	// endSnapshot is set while a snapshot is on its way, or staged.
 	endSnapshot context.CancelFunc
 	kept        ring.Queue[keptPayload]
-	sending     encoder[*chain.Message]
+	sending     transport.Encoder[*chain.Message]
 	erase       bool // the chain has ordered it
 }
 

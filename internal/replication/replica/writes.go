@@ -9,6 +9,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store"
@@ -59,7 +60,7 @@ type writes struct {
 	// heard has the messages of other heads that the store has yet to get, and heardBytes their size.
 	heard      [][]byte
 	heardBytes int
-	posting    encoder[envelope]
+	posting    transport.Encoder[envelope]
 	moves      moves
 	// audited is the last line of the audit.
 	audited adminCalls
