@@ -12,6 +12,7 @@ var orders = map[string][]string{
 	"internal":               {"base", "dispatch", "admin", "storage", "replication", "membership", "gateway", "backup", "node", "cli", "check"},
 	"internal/backup":        {"target", "retry", "format", "scripted", "load", "protocol", "serve", "control", "take", "restore", "partition", "namedids", "jsonl", "."},
 	"internal/membership":    {"state", "detect", "plan", "feed", "group", "agent", "."},
+	"internal/replication":   {"chain", "wal", "mesh", "bulk", "verify", "front", "replica", "feedserver", "reshard", "traces"},
 	"internal/storage/store": {"arena", "handles", "pairs", "ship", "disk", "packs", "rows", "ids", "feed", "record", "digests", "overlay", "engine", "."},
 }
 

@@ -53,7 +53,7 @@ func (n *node) narrate(ctx context.Context) {
 			n.logger.Warn("cannot hear chain neighbours", "neighbours", admin.Some(names(health.Cut)))
 			was.cutAt = time.Now()
 		}
-		if calls := n.replicas.TurnedAway().Overloaded.Load(); calls > was.overloaded && time.Since(was.overloadedAt) >= repeatEvery {
+		if calls := n.replicas.Front.TurnedAway.Overloaded.Load(); calls > was.overloaded && time.Since(was.overloadedAt) >= repeatEvery {
 			n.logger.Warn("turning calls away for overload", "calls", calls-was.overloaded)
 			was.overloaded, was.overloadedAt = calls, time.Now()
 		}

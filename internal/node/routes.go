@@ -16,21 +16,21 @@ import (
 	"example.com/catena/internal/gateway"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/feedserver"
+	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/replication/mesh"
-	"example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/replication/reshard"
 	"example.com/catena/internal/replication/verify"
 )
 
 func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	mux := http.NewServeMux()
-	maps := replica.Maps{NodesSince: (&nodeList{newest: n.newestMap}).since, Changes: n.agent.Changes}
+	maps := front.Maps{NodesSince: (&nodeList{newest: n.newestMap}).since, Changes: n.agent.Changes}
 	mux.HandleFunc("GET "+wire.ClientPath, func(w http.ResponseWriter, r *http.Request) {
 		if err := wire.CheckSender(r.Header); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		n.replicas.ServeClient(w, r, maps)
+		n.replicas.Front.ServeClient(w, r, maps)
 	})
 	mux.HandleFunc("GET "+cluster.StatsPath, n.serveStats)
 	n.monitorRoutes(mux, feedserver.Routes(mux, n.replicas))

@@ -7,6 +7,7 @@ import (
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 )
@@ -43,7 +44,7 @@ type client struct {
 
 func (p *process) connect() *client {
 	c := &client{process: p}
-	c.submit = p.set.Connect(c, func() { p.failf("%v hangs up on a client", p.peer) })
+	c.submit = p.set.Front.Connect(c, transport.Caller{}, func() { p.failf("%v hangs up on a client", p.peer) }).Submit
 	return c
 }
 

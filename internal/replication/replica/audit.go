@@ -7,6 +7,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -14,7 +15,7 @@ var auditNames = map[wire.Kind]string{wire.KindAdoptID: "import-ids", wire.KindF
 
 // adminCalls is what one line of the audit stands for. A command may make millions of calls.
 type adminCalls struct {
-	client    *client
+	client    *front.Client
 	kind      wire.Kind
 	partition string
 	entry     cluster.Position
@@ -23,11 +24,11 @@ type adminCalls struct {
 // audit logs a write that needs an admin, or clears a partition. The head calls it before it proposes
 // the entry, so none takes effect unlogged. It names no ID, since one may be forgotten to erase that name.
 func (r *replica) audit(call *store.Call, reply []byte) {
-	if kind := wire.KindOf(call.Request); roleFor(kind) == transport.Admin && kind != wire.KindReadTrace {
-		calls := adminCalls{call.Origin.(*client), kind, string(wire.PartitionOf(call.Request)), r.chain.Next()}
+	if kind := wire.KindOf(call.Request); front.RoleFor(kind) == transport.Admin && kind != wire.KindReadTrace {
+		calls := adminCalls{front.ClientOf(call), kind, string(wire.PartitionOf(call.Request)), r.chain.Next()}
 		if calls != r.writes.audited {
 			r.writes.audited = calls
-			calls.client.caller.Audit(cmp.Or(auditNames[kind], fmt.Sprint("call-", kind)), "partition", calls.partition[:min(len(calls.partition), wire.MaxPartition)])
+			calls.client.Caller().Audit(cmp.Or(auditNames[kind], fmt.Sprint("call-", kind)), "partition", calls.partition[:min(len(calls.partition), wire.MaxPartition)])
 		}
 	} else if wire.IsDeliberate(call.Request) {
 		auditClear(call, reply)
@@ -42,7 +43,7 @@ func auditClear(call *store.Call, reply []byte) {
 	}
 	status, _ := wire.Peek(reply)
 	for _, partition := range request.Cleared() {
-		call.Origin.(*client).caller.Audit("clear_partition", "partition", string(partition), "id", request.ID(),
+		front.ClientOf(call).Caller().Audit("clear_partition", "partition", string(partition), "id", request.ID(),
 			"applies", status == wire.Applied && reply[0]&wire.ReplayBit == 0)
 	}
 }

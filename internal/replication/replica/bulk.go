@@ -6,6 +6,7 @@ import (
 
 	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -16,7 +17,7 @@ const (
 	// A batch has about bulkBatch bytes, or what has gathered in bulkPause.
 	bulkBatch = 256 << 10
 	bulkPause = 20 * time.Millisecond
-	// bulkPatience is the wait at which their pressure is full. It is short of maxQueueDelay, so the pace refuses none.
+	// bulkPatience is the wait at which their pressure is full. It is short of front.MaxQueueDelay, so the pace refuses none.
 	bulkPatience = 300 * time.Millisecond
 	// smallWritesLinger is how long after a small write the node counts as having them.
 	smallWritesLinger = 2 * bulkPause
@@ -24,7 +25,7 @@ const (
 
 // bulkWrites is a head's queue of them.
 type bulkWrites struct {
-	queue queue
+	queue front.Queue
 	// taken is the time of the last batch, and paid when the scheduler allows the next.
 	taken, paid time.Duration
 	// alarmSet is the last time for which a wake was arranged.
@@ -36,7 +37,7 @@ type bulkWrites struct {
 func (r *replica) takeBulk() {
 	b, l := &r.writes.bulk, &r.writes.ready
 	batch := b.allowance.limit(min(r.set.share(), bulkBatch))
-	queued := b.queue.await(1)
+	queued := b.queue.Await(1)
 	if queued == 0 || batch <= 0 || !r.set.Stores.MaySave(r.wall, 0) {
 		return
 	}
@@ -58,7 +59,7 @@ func (r *replica) takeBulk() {
 		r.payForBulk(bytes, calls[0].Arrived)
 	}
 	l.arrived = append(l.arrived, calls...)
-	r.more = r.more || b.queue.await(1) > 0
+	r.more = r.more || b.queue.Await(1) > 0
 }
 
 // refuseIfBehindParked refuses a bulk write whose partition has calls in a crowded store.
@@ -66,7 +67,7 @@ func (r *replica) takeBulk() {
 func (r *replica) refuseIfBehindParked(call store.Call) bool {
 	behind := r.store.HasParked(fair.KeyOf(wire.PartitionOf(call.Request)))
 	if behind {
-		r.dismiss(&call, overloaded)
+		r.dismiss(&call, front.Overloaded)
 	}
 	return behind
 }

@@ -13,13 +13,14 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"
 )
 
 // dial opens a real connection to the node.
 func (n *testNode) dial() (net.Conn, *transport.FrameReader) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		n.ServeClient(w, r, Maps{NodesSince: func() uint64 { return 0 }})
+		n.Front.ServeClient(w, r, front.Maps{NodesSince: func() uint64 { return 0 }})
 	}))
 	n.rig.Cleanup(server.Close)
 	conn, err := new(transport.Network).Dial(context.Background(), server.Listener.Addr().String(), wire.ClientPath, nil)
@@ -69,7 +70,7 @@ func TestANodeShowsThatItIsAliveOnlyWhileItReceivesOrWorks(t *testing.T) {
 		}
 	}
 	// One may have been on its way.
-	r.must(conn.SetDeadline(time.Now().Add(4 * signOfLifeEvery)))
+	r.must(conn.SetDeadline(time.Now().Add(4 * front.SignOfLifeEvery)))
 	for range 2 {
 		if _, _, err := frames.Next(); errors.Is(err, os.ErrDeadlineExceeded) {
 			return
@@ -84,7 +85,7 @@ func TestAFrameThatTricklesGivesWayToOtherWrites(t *testing.T) {
 	frame := frameOf(put("slow", "key", wire.MaxValue))
 	go func() {
 		for n, err := conn.Write(frame[:100]); err == nil; n++ {
-			time.Sleep(stallTimeout / 10)
+			time.Sleep(front.StallTimeout / 10)
 			_, err = conn.Write(frame[n : n+1])
 		}
 	}()
@@ -94,8 +95,7 @@ func TestAFrameThatTricklesGivesWayToOtherWrites(t *testing.T) {
 
 func TestAReadersFrameTakesNoMemoryFromWrites(t *testing.T) {
 	n := newRig(t).start("a")
-	c, body := n.connect(), wire.AppendCall(nil, 1, time.Hour, put("id", "key", wire.MaxValue))
-	c.caller = holder(transport.Reader.Unit())
+	c, body := n.connectAs(holder(transport.Reader.Unit())), wire.AppendCall(nil, 1, time.Hour, put("id", "key", wire.MaxValue))
 	c.Admit(len(body), body)
 	if held := n.Ledger.LargeWrites.Reserved() + n.Ledger.Calls.Reserved(); held > 0 {
 		t.Errorf("it holds %d bytes", held)
@@ -107,7 +107,7 @@ func TestAReadersFrameTakesNoMemoryFromWrites(t *testing.T) {
 
 // backedUp is a connection whose backlog the test sets.
 type backedUp struct {
-	Answers
+	front.Outlet
 	backlog int
 }
 
@@ -139,8 +139,8 @@ func TestALongReadOutlastsAMomentInWhichItsClientIsBehind(t *testing.T) {
 	r.open(1, a.as(cluster.Full))
 	c := a.connect()
 	c.fill(20_000)
-	sender := &backedUp{Answers: c.sender}
-	c.sender = sender
+	sender := &backedUp{Outlet: c.sender}
+	c.Client = a.Front.Connect(sender, transport.Caller{}, c.hangUp)
 	step, head := a.stepByHand(), a.all()[0]
 	head.store = beforeSlices{head.store, func() { sender.backlog = 1 << 30 }}
 	tag := c.call(scanOfAll)

@@ -8,13 +8,14 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/record"
 )
 
 // MaxPause is the longest that a Pause stops writes. It is too short to make a queue refuse them.
-const MaxPause = maxQueueDelay * 4 / 5
+const MaxPause = front.MaxQueueDelay * 4 / 5
 
 // pause leaves writes in their queue until resume is called, once, in a step.
 func (r *replica) pause() (resume func()) {

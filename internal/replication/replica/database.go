@@ -3,6 +3,7 @@ package replica
 import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -113,7 +114,7 @@ func (r *replica) eraseCopy() {
 		r.set.Log.Await(log.Disown(true))
 		err := f.erase(log)
 		parked := db.Warmed()
-		r.inbox.do(func() { r.refuse(parked, wrongNode) })
+		r.inbox.do(func() { r.refuse(parked, front.WrongNode) })
 		return err
 	})
 }

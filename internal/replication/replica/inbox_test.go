@@ -10,6 +10,7 @@ import (
 	"weak"
 
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/replication/front"
 )
 
 func TestEntriesThatCannotCommitKeepFewChunksOfTheStream(t *testing.T) {
@@ -39,7 +40,7 @@ func TestEntriesThatCannotCommitKeepFewChunksOfTheStream(t *testing.T) {
 	for n := range entries {
 		// The head must find both together, or it could leave the second to gather more.
 		a.inside(func(*replica) {
-			client.sendAged(2*longestGather, time.Hour, increment("early"+strconv.Itoa(n)))
+			client.sendAged(2*front.LongestGather, time.Hour, increment("early"+strconv.Itoa(n)))
 			client.call(increment("late" + strconv.Itoa(n)))
 		})
 		r.until("b has another entry", func() bool { return held() > n })

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -15,14 +16,14 @@ func (r *replica) watchLatched() {
 	}
 	stuck := 0
 	r.store.Latched(func(call *store.Call) {
-		if len(call.Request) < wire.Large || isRead(call.Request) {
+		if len(call.Request) < wire.Large || front.IsRead(call.Request) {
 			return
 		}
-		if r.now-call.Arrived >= maxQueueDelay {
-			stuck += copiesOfWrite * len(call.Request)
+		if r.now-call.Arrived >= front.MaxQueueDelay {
+			stuck += front.CopiesOfWrite * len(call.Request)
 		}
 		reply := binary.AppendUvarint(nil, uint64(call.Tag))
-		call.Origin.(*client).send(r.shard, 0, func(b []byte) []byte { return wire.AppendAnswer(b, wire.LatchedTag, reply) })
+		front.ClientOf(call).Tell(r.shard, wire.LatchedTag, reply)
 	})
 	// Their bytes still count, and the store takes only a share of them. An overdraft that is mostly for other writes stays.
 	if large := &r.leases.large; 2*stuck >= large.Held() {

@@ -8,6 +8,7 @@ import (
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/fair"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -114,7 +115,7 @@ func (r *replica) fill(l *lineup, part *fair.Queue[backlogged], allowed func(fai
 			return
 		case item.Value.call.Deadline < r.now:
 			// A pointer into item would put each one on the heap.
-			r.dismiss(new(item.Value.call), tooLate)
+			r.dismiss(new(item.Value.call), front.TooLate)
 		default:
 			l.batch, l.taken, room = append(l.batch, item.Value.call), append(l.taken, item), room-workOf(item.Size)
 		}
@@ -167,8 +168,8 @@ func (r *replica) postpone(l *lineup) {
 		var held *buffer.Buffer
 		switch oldest := l.fresh.Oldest(key); {
 		case call.Resumed():
-		case oldest != nil && (full && l.fresh.HasItsShare(key) || r.now-oldest.Value.since > maxQueueDelay):
-			r.dismiss(call, overloaded)
+		case oldest != nil && (full && l.fresh.HasItsShare(key) || r.now-oldest.Value.since > front.MaxQueueDelay):
+			r.dismiss(call, front.Overloaded)
 			continue
 		case len(call.Request) < wire.Large:
 			call.Request = bytes.Clone(call.Request)
@@ -190,8 +191,8 @@ func (r *replica) postpone(l *lineup) {
 
 // dismiss ends a call that has had no effect.
 func (r *replica) dismiss(call *store.Call, reply []byte) {
-	r.immediate.add(call, reply)
-	r.set.turnedAway.count(reply, 1)
+	r.immediate.Add(call, reply)
+	r.set.Front.TurnedAway.Count(reply, 1)
 	// Without a store, the holds of its calls have ended with it.
 	if r.store != nil {
 		r.store.Forget(call)
@@ -204,7 +205,7 @@ func (r *replica) dismissOlder(l *lineup, t time.Duration) {
 		if item.Value.since >= t {
 			return false
 		}
-		r.dismiss(&item.Value.call, overloaded)
+		r.dismiss(&item.Value.call, front.Overloaded)
 		return true
 	})
 }

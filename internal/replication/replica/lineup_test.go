@@ -145,7 +145,7 @@ func TestOnlyTheBusyPartitionIsRefused(t *testing.T) {
 		}
 		busy.call(frame...)
 		quiet.call(inPartition("quiet", increment(strconv.Itoa(round))))
-		stepUntil(r, step, func() bool { return a.all()[0].writes.queue.await(1) == 0 })
+		stepUntil(r, step, func() bool { return a.all()[0].writes.queue.Await(1) == 0 })
 		if size := a.all()[0].writes.ready.fresh.Size(); size > 4*minShare {
 			t.Fatalf("the backlog has %d bytes", size)
 		}
@@ -154,7 +154,7 @@ func TestOnlyTheBusyPartitionIsRefused(t *testing.T) {
 	for tag := range quiet.tag {
 		quiet.expect(tag+1, wire.Applied)
 	}
-	if a.turnedAway.Overloaded.Load() == 0 {
+	if a.Front.TurnedAway.Overloaded.Load() == 0 {
 		t.Fatal("the busy partition was never refused")
 	}
 }
@@ -171,7 +171,7 @@ func TestAQuietPartitionsReadPassesAnothersScans(t *testing.T) {
 	reads := 0
 	stepUntil(r, step, func() bool {
 		// Each read is sent once the last has left the replica, which does not depend on when its answer arrives.
-		if rs := &a.all()[0].reads; rs.queue.await(1)+len(rs.confirming) == 0 {
+		if rs := &a.all()[0].reads; rs.queue.Await(1)+len(rs.confirming) == 0 {
 			quiet.call(inPartition("quiet", get("key")))
 			reads++
 		}

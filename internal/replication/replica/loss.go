@@ -1,6 +1,8 @@
 package replica
 
-import "fmt"
+import (
+	"fmt"
+)
 
 // takeLosses deals with entries that the log could not read back. A replica
 // that has applied them only has to flush. Any other is rebuilt.

@@ -7,14 +7,13 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/ring"
+	"example.com/catena/internal/replication/front"
 )
 
 // A write is admitted at its head. A large one reserves its memory before it is read, and keeps that until it
 // is applied. Each node leads about as many chains as it follows in each other place, so the reservation stands
 // for those copies too, as long as the node keeps up with the others. backlog.go has the bounds for one that does not.
-//
-// copiesOfWrite counts them: at the head the frame, the entry and the link's queue, and the entry at another member.
-const copiesOfWrite = 4
+// front.CopiesOfWrite counts the copies.
 
 // leases are what a replica's steps hold. The end of each step sets them from what
 // the replica then has, so no path through a step can forget to give bytes back.
@@ -27,7 +26,7 @@ type leases struct {
 	moves    ring.Queue[movedMemory]
 	executed int
 
-	// stuck says that the head has applied none of its entries since movedAt, for maxQueueDelay. Any goroutine may read it.
+	// stuck says that the head has applied none of its entries since movedAt, for front.MaxQueueDelay. Any goroutine may read it.
 	stuck   atomic.Bool
 	applied cluster.Seq
 	movedAt time.Duration
@@ -53,9 +52,7 @@ func (r *replica) openLeases() {
 	l.calls, l.entries, l.large = all.Calls.Lease(), all.Replication.Lease(), all.LargeWrites.Lease()
 	l.moved = all.Reads.Lease()
 	r.inbox.lease = all.Replication.Lease()
-	for _, q := range [...]*queue{&r.reads.queue, &r.writes.queue, &r.writes.bulk.queue} {
-		q.lease = all.Calls.Lease()
-	}
+	r.queues.SetAccount(&all.Calls)
 }
 
 func (r *replica) updateLeases() {
@@ -74,7 +71,7 @@ func (r *replica) updateLeases() {
 	r.countBacklog(unapplied)
 	r.forgetStandInLog()
 	if held := l.large.Held(); held > 0 {
-		l.large.Track(min(held, copiesOfWrite*(writes+unapplied)))
+		l.large.Track(min(held, front.CopiesOfWrite*(writes+unapplied)))
 	}
 	for l.moves.Len() > 0 && (unapplied == 0 || l.moves.At(0).seq <= r.chain.Progress().Applied) {
 		l.moved.Set(l.moved.Held() - l.moves.PopFront().bytes)
@@ -103,13 +100,13 @@ func (r *replica) watchProgress() {
 		}
 		l.applied, l.movedAt = applied, r.now
 	}
-	stuck := r.now-l.movedAt >= maxQueueDelay
+	stuck := r.now-l.movedAt >= front.MaxQueueDelay
 	if l.stuck.Store(stuck); stuck {
 		if r.now >= time.Duration(r.set.slowUntil.Load()) || r.now-l.movedAt >= slowPatience {
 			r.passOverdraft(&l.large, &r.set.Ledger.LargeWrites)
 		}
 		r.passOverdraft(&l.moved, &r.set.Ledger.Reads)
-		r.refuseQueued(&r.writes.bulk.queue, r.now, overloaded)
+		r.writes.bulk.queue.RefuseOlder(r.shard, r.now, front.Overloaded)
 	}
 }
 

@@ -8,7 +8,9 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/ledger"
 	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/replication/front"
 )
 
 // largeValue can be reserved only by an overdraft, on a node whose floor is minShare.
@@ -51,7 +53,7 @@ func (m *manyChains) commit(shard cluster.ShardID, op wire.Op) wire.Tag {
 	m.tag++
 	request := wire.Request{Kind: wire.KindCommit, Partition: []byte(partition), Name: fmt.Append(nil, m.tag), Ops: op.Append(nil)}
 	body := wire.AppendCall(nil, m.tag, time.Hour, request.Append(nil))
-	c := &client{sender: m.sender, hangUp: m.hangUp, set: m.set}
+	c := m.node.Front.Connect(m.sender, transport.Caller{}, m.hangUp)
 	c.Heard(time.Now())
 	wait := c.Admit(len(body), body)
 	if wait == nil {
@@ -71,7 +73,7 @@ func (m *manyChains) outwait(shard cluster.ShardID) {
 	m.node.rig.until("the head is stuck", func() (stuck bool) {
 		m.node.insideShard(shard, func(r *replica) {
 			r.watchProgress()
-			r.leases.movedAt -= maxQueueDelay
+			r.leases.movedAt -= front.MaxQueueDelay
 			r.watchProgress()
 			stuck = r.leases.stuck.Load()
 		})
@@ -133,7 +135,7 @@ func TestAChainThatCannotCommitKeepsNoOtherOut(t *testing.T) {
 	m.expect(healthy, wire.Applied)
 	m.expect(m.put(0, largeValue), wire.Retryable)
 	m.expect(m.put(1, largeValue), wire.Applied)
-	if held := m.node.Ledger.LargeWrites.Reserved(); held < copiesOfWrite*largeValue {
+	if held := m.node.Ledger.LargeWrites.Reserved(); held < front.CopiesOfWrite*largeValue {
 		t.Fatalf("the stuck write counts for only %d bytes", held)
 	}
 	m.heal()

@@ -13,7 +13,6 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/admin/heat"
 	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -151,24 +150,4 @@ func newCommitTimes() prometheus.Histogram {
 		Name: "catena_commit_duration_seconds", Help: "Time from the execution of a batch of writes to its answers.",
 		Buckets: prometheus.ExponentialBuckets(250e-6, 2, 17),
 	})
-}
-
-// TurnedAway counts the calls that a node answered without running them.
-type TurnedAway struct{ WrongNode, Overloaded, TooLate atomic.Uint64 }
-
-// TurnedAway returns the node's running counts.
-func (s *Set) TurnedAway() *TurnedAway { return &s.turnedAway }
-
-func (t *TurnedAway) count(reply []byte, calls int) {
-	if calls == 0 {
-		return
-	}
-	switch _, reason := wire.Peek(reply); reason {
-	case wire.ReasonWrongNode:
-		t.WrongNode.Add(uint64(calls))
-	case wire.ReasonOverloaded:
-		t.Overloaded.Add(uint64(calls))
-	case wire.ReasonDeadline:
-		t.TooLate.Add(uint64(calls))
-	}
 }

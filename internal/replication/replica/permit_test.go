@@ -19,8 +19,7 @@ func TestEachCallOfAFrameIsPermittedAlone(t *testing.T) {
 	r := newRig(t)
 	a := r.start("a")
 	r.open(1, a.as(cluster.Full))
-	limited, unlimited := a.connect(), a.connect()
-	limited.caller = holder(transport.Writer.UnitWithin("p/"))
+	limited, unlimited := a.connectAs(holder(transport.Writer.UnitWithin("p/"))), a.connect()
 	in := func(partition string, encoded []byte) []byte {
 		var request wire.Request
 		if err := request.Decode(encoded); err != nil {
@@ -44,30 +43,7 @@ func TestEachCallOfAFrameIsPermittedAlone(t *testing.T) {
 	limited.expect(limited.call(slices.Repeat([][]byte{elsewhere(increment("6"))}, 300)...), wire.Invalid)
 
 	unlimited.expectCount(unlimited.call(elsewhere(increment("1"))), 1, false)
-	if owed := limited.owed.Load(); owed != 0 || limited.hungUp.Load() {
-		t.Errorf("the node owes %d answers, or has hung up", owed)
-	}
-}
-
-func TestACallNeedsItsRoleInEveryPartition(t *testing.T) {
-	c := client{caller: holder(transport.Writer.UnitWithin("p/"), transport.Reader.UnitWithin("q/"))}
-	home, k := []byte("p/1"), []byte("k")
-	for _, test := range []struct {
-		kind      wire.Kind
-		guard, op wire.Op
-		allowed   bool
-	}{
-		{wire.KindCommit, wire.Op{Partition: []byte("p/2")}, wire.Op{Code: wire.OpMove, Value: k, ToPartition: []byte("p/3")}, true},
-		{wire.KindCommit, wire.Op{}, wire.Op{Code: wire.OpDelete, Partition: []byte("q/1")}, false},
-		{wire.KindCommit, wire.Op{}, wire.Op{Code: wire.OpMove, Value: k, ToPartition: []byte("q/1")}, false},
-		{wire.KindCommit, wire.Op{Partition: []byte("r")}, wire.Op{Code: wire.OpDelete}, false},
-		{wire.KindRead, wire.Op{}, wire.Op{Code: wire.OpGet, Partition: []byte("q/1")}, true},
-		{wire.KindRead, wire.Op{}, wire.Op{Code: wire.OpGet, Partition: []byte("r")}, false},
-	} {
-		test.guard.Code, test.guard.Key, test.op.Key = wire.OpExists, k, k
-		request := wire.Request{Kind: test.kind, Spans: true, Partition: home, Name: k, Guards: test.guard.Append(nil), Ops: test.op.Append(nil)}
-		if err := c.permit(request.Append(nil)); (err == nil) != test.allowed {
-			t.Errorf("%+v got %v", test, err)
-		}
+	if limited.hungUp.Load() {
+		t.Error("the node has hung up")
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/replication/front"
 )
 
 func TestExpiredCallsDoNotHoldUpLiveOnes(t *testing.T) {
@@ -54,7 +55,7 @@ func TestAStalledHeadHoldsOnlySoManyAnswers(t *testing.T) {
 		a.inside(func(r *replica) {
 			held = 0
 			for _, p := range r.writes.proposed {
-				held += len(p.answers.encoded)
+				held += p.answers.Bytes()
 			}
 		})
 	}
@@ -67,7 +68,7 @@ func TestAStalledHeadHoldsOnlySoManyAnswers(t *testing.T) {
 	c.expectCount(first, 1, true)
 	r.until("the head has drained its queue", func() (idle bool) {
 		a.inside(func(r *replica) {
-			idle = len(r.writes.proposed) == 0 && r.writes.queue.bytes+r.writes.bulk.queue.bytes == 0
+			idle = len(r.writes.proposed) == 0 && r.writes.queue.Bytes()+r.writes.bulk.queue.Bytes() == 0
 		})
 		return idle
 	})
@@ -79,7 +80,7 @@ func TestAFrameOfCountlessCallsEndsTheConnection(t *testing.T) {
 	r := newRig(t)
 	a := r.start("a")
 	r.open(1, a.as(cluster.Full))
-	c, calls := a.connect(), slices.Repeat([][]byte{{0}}, maxFrameCalls+1)
+	c, calls := a.connect(), slices.Repeat([][]byte{{0}}, front.MaxFrameCalls+1)
 	c.expect(c.call(calls[1:]...), wire.Invalid)
 	if c.call(calls...); !c.hungUp.Load() {
 		t.Fatal("the frame was accepted")
@@ -110,7 +111,7 @@ func TestAStalledHeadHoldsOnlySoMuchOverlay(t *testing.T) {
 	c.expect(first, wire.Applied)
 	r.until("the head has applied all that it took", func() (idle bool) {
 		a.inside(func(r *replica) {
-			idle = r.store.OverlaySize() == 0 && r.writes.queue.bytes+r.writes.bulk.queue.bytes == 0
+			idle = r.store.OverlaySize() == 0 && r.writes.queue.Bytes()+r.writes.bulk.queue.Bytes() == 0
 		})
 		return idle
 	})

@@ -8,6 +8,7 @@ import (
 	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -22,7 +23,7 @@ const (
 
 // reads holds the calls that wait for confirmations. Those for which no round can start stay queued, and share the next.
 type reads struct {
-	queue      queue
+	queue      front.Queue
 	confirming []store.Call
 	// rounds are under way, the oldest first.
 	rounds []readRound
@@ -82,7 +83,7 @@ func (r *replica) answerReads(calls []store.Call) (used int) {
 		group := calls[used:min(used+readGroup, len(calls))]
 		switch i := slices.IndexFunc(group, wouldGoUnread); {
 		case i == 0:
-			r.dismiss(&group[0], overloaded)
+			r.dismiss(&group[0], front.Overloaded)
 			used++
 			continue
 		case i > 0:
@@ -96,8 +97,8 @@ func (r *replica) answerReads(calls []store.Call) (used int) {
 
 // wouldGoUnread spares a call that has come far. A sound client is behind for moments, and in one of them each long call would lose all its work.
 func wouldGoUnread(call store.Call) bool {
-	c := call.Origin.(*client)
-	return c.behind() && !call.Slow() || c.sender.Closed()
+	c := front.ClientOf(&call)
+	return c.Behind() && !call.Slow() || c.Gone()
 }
 
 // confirmReads starts a round for the queued reads. All rounds together take in no more than one may.
@@ -107,7 +108,7 @@ func (r *replica) confirmReads() {
 	for _, earlier := range rs.rounds {
 		most -= earlier.bytes
 	}
-	if most <= 0 || rs.queue.await(1) == 0 {
+	if most <= 0 || rs.queue.Await(1) == 0 {
 		return
 	}
 	calls, buffers := len(rs.confirming), len(rs.buffers)
@@ -135,20 +136,19 @@ var longAnswer = (&wire.Outcome{Status: wire.Retryable, Reason: wire.ReasonLongA
 
 func (r *replica) answerRead(call *store.Call, reply []byte) {
 	r.budget -= readCost + len(reply)
-	c := call.Origin.(*client)
+	c := front.ClientOf(call)
 	if wouldGoUnread(*call) {
-		reply = overloaded
-		r.set.turnedAway.count(reply, 1)
-	} else if c.wantsShort && len(reply) > wire.Short && len(reply)+c.sender.Backlog() >= wire.Large {
+		reply = front.Overloaded
+		r.set.Front.TurnedAway.Count(reply, 1)
+	} else if c.WantsElsewhere(len(reply)) {
 		reply = longAnswer
 	}
 	if len(reply) >= wire.Large {
-		c.send(r.shard, 1, func(b []byte) []byte { return wire.AppendAnswer(b, call.Tag, reply) })
-		c.sender.Adopt(call.Lease())
+		c.AnswerLarge(r.shard, call, reply)
 		return
 	}
-	if r.immediate.add(call, reply); len(r.immediate.encoded) > wire.Large {
-		r.immediate.send(r.shard)
+	if r.immediate.Add(call, reply); r.immediate.Bytes() > wire.Large {
+		r.immediate.Send(r.shard)
 	}
 }
 
@@ -156,8 +156,8 @@ func (r *replica) answerRead(call *store.Call, reply []byte) {
 func (r *replica) refuseReads() {
 	rs := &r.reads
 	r.answerConsumers()
-	r.dismissAll(&rs.ready, wrongNode)
-	rs.confirming = r.refuse(r.takeCalls(rs.confirming, &rs.buffers, &rs.queue, 1, math.MaxInt), wrongNode)
+	r.dismissAll(&rs.ready, front.WrongNode)
+	rs.confirming = r.refuse(r.takeCalls(rs.confirming, &rs.buffers, &rs.queue, 1, math.MaxInt), front.WrongNode)
 	rs.rounds = rs.rounds[:0]
 	rs.buffers.Release()
 }

@@ -11,10 +11,11 @@ import (
 	"example.com/catena/internal/base/ring"
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"
 )
 
-// replica is one shard on this node. Any goroutine may use the inbox, the two
+// replica is one shard on this node. Any goroutine may use the inbox, the
 // queues, the meter and the atomic fields. The rest is for its steps.
 type replica struct {
 	set    *Set
@@ -22,6 +23,7 @@ type replica struct {
 	logger *slog.Logger
 
 	inbox      inbox
+	queues     front.Queues
 	hasCopy    atomic.Bool
 	whole      atomic.Bool // of its chain
 	shared     atomic.Pointer[store.Shard]
@@ -47,8 +49,7 @@ type replica struct {
 	writes    writes
 	bystander bystander
 	reads     reads
-	immediate answers // sent at the end of the step
-	frames    []frame // scratch
+	immediate front.Answers // sent at the end of the step
 	catchUp   catchUp
 	readBack  readBack
 	// replayingSince is zero unless the replica counts among the set's replays.
@@ -89,6 +90,7 @@ type shardCopy struct {
 
 func newReplica(s *Set, shard cluster.ShardID) *replica {
 	r := &replica{set: s, shard: shard, logger: s.Logger.With("shard", shard)}
+	r.queues = front.Queues{Reads: &r.reads.queue, Writes: &r.writes.queue, Bulk: &r.writes.bulk.queue, Stuck: &r.leases.stuck, Wake: r.inbox.wake}
 	r.openLeases()
 	r.inbox.task = s.Scheduler.NewTask(shard, r.run)
 	r.writes.addAnswer, r.reads.answer = r.answerWrite, r.answerRead
@@ -150,15 +152,15 @@ func (r *replica) tick() {
 	r.watchLatched()
 	r.yieldShelf()
 	r.tendStore(r.now)
-	stale := r.now - 2*maxQueueDelay
-	r.refuseQueued(&r.writes.queue, stale, overloaded)
-	r.refuseQueued(&r.writes.bulk.queue, stale, overloaded)
-	r.refuseQueued(&r.reads.queue, stale, overloaded)
+	stale := r.now - 2*front.MaxQueueDelay
+	r.writes.queue.RefuseOlder(r.shard, stale, front.Overloaded)
+	r.writes.bulk.queue.RefuseOlder(r.shard, stale, front.Overloaded)
+	r.reads.queue.RefuseOlder(r.shard, stale, front.Overloaded)
 	r.dismissOlder(&r.writes.ready, stale)
 	r.dismissOlder(&r.reads.ready, stale)
 	if r.writes.openAt < stale {
 		// Those that have begun hold memory, for which other chains' calls may be waiting.
-		r.dismissAll(&r.writes.ready, overloaded)
+		r.dismissAll(&r.writes.ready, front.Overloaded)
 	}
 	r.trimLists()
 }
@@ -182,7 +184,7 @@ func (r *replica) pollStore() {
 		r.store.Flush()
 	}
 	for _, call := range r.store.Warmed() {
-		if isRead(call.Request) {
+		if front.IsRead(call.Request) {
 			r.reads.ready.arrived = append(r.reads.ready.arrived, call)
 		} else {
 			r.writes.ready.arrived = append(r.writes.ready.arrived, call)
@@ -199,7 +201,7 @@ func (r *replica) refuseByRole() {
 	if gone || !r.chain.Serving() {
 		r.refuseReads()
 	}
-	r.immediate.send(r.shard)
+	r.immediate.Send(r.shard)
 }
 
 // endStep also carries out an order to erase.

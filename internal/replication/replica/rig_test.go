@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -26,6 +27,7 @@ import (
 	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/bulk"
+	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/store"
@@ -252,7 +254,8 @@ func (n *testNode) insideShard(shard cluster.ShardID, task func(*replica)) {
 
 // testClient is a connection to one node. It tags its calls 1, 2 and so on.
 type testClient struct {
-	*client
+	*front.Client
+	sender front.Outlet
 	node   *testNode
 	tag    wire.Tag
 	hungUp atomic.Bool
@@ -261,10 +264,12 @@ type testClient struct {
 	replies map[wire.Tag][]byte
 }
 
-func (n *testNode) connect() *testClient {
+func (n *testNode) connect() *testClient { return n.connectAs(transport.Caller{}) }
+
+func (n *testNode) connectAs(caller transport.Caller) *testClient {
 	c := &testClient{node: n, replies: map[wire.Tag][]byte{}}
-	sender := n.newSender()
-	c.client = &client{sender: sender, hangUp: func() { c.hungUp.Store(true) }, set: n.Set}
+	sender := transport.NewSenderIn(n.Rounds, (*rounds.Task).WakeToAnswer, math.MaxInt).Charge(&n.Ledger.Reads)
+	c.sender, c.Client = sender, n.Front.Connect(sender, caller, c.hangUp)
 	from, to := io.Pipe()
 	go func() { to.CloseWithError(sender.Run(to, n.rig.Context().Done())) }()
 	go func() {
@@ -280,6 +285,8 @@ func (n *testNode) connect() *testClient {
 	}()
 	return c
 }
+
+func (c *testClient) hangUp() { c.hungUp.Store(true) }
 
 // sendAged submits one frame that arrived age ago, and returns its last tag.
 func (c *testClient) sendAged(age, patience time.Duration, requests ...[]byte) wire.Tag {
@@ -300,7 +307,8 @@ func (c *testClient) sendAt(arrived, patience time.Duration, requests ...[]byte)
 func (c *testClient) submit(body []byte, arrived time.Duration) {
 	body, in := reused(body)
 	defer in.Release()
-	c.node.submit(0, frame{client: c.client, body: body, buffer: in, arrived: arrived})
+	c.Heard(c.node.started.Add(arrived))
+	c.Frame(0, body, in)
 }
 
 func (c *testClient) call(requests ...[]byte) wire.Tag { return c.sendAged(0, time.Hour, requests...) }

@@ -24,6 +24,7 @@ import (
 	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/store"
 )
@@ -76,6 +77,8 @@ const (
 // Set is a node's replicas.
 type Set struct {
 	Options
+	// Front brings the calls of clients.
+	Front *front.Server
 	// ChecksDue is raised while a shard is among the Unchecked.
 	ChecksDue wake.Flag
 
@@ -102,8 +105,6 @@ type Set struct {
 	// passedOverdrafts counts those that stuck heads have passed on. See probe.
 	passedOverdrafts atomic.Uint64
 
-	tender      tender
-	turnedAway  TurnedAway
 	commitTimes prometheus.Histogram
 	limits      limits
 	// Joiners need a permit to fetch from other nodes' logs, and one to apply.
@@ -123,6 +124,9 @@ type Set struct {
 // They run until ctx ends.
 func Start(ctx context.Context, o Options) (*Set, error) {
 	s := &Set{Options: o, ChecksDue: wake.New(), ctx: ctx, started: o.Scheduler.Now(), fetchPermits: newPermits(o.Scheduler), applyPermits: newPermits(o.Scheduler)}
+	s.Front = front.NewServer(ctx, front.Options{
+		Ledger: o.Ledger, Rounds: o.Rounds, Now: o.Scheduler.Now, Started: s.started, Queues: s.queuesOf, Share: s.share,
+	})
 	s.commitTimes, s.asidePermits = newCommitTimes(), newPermits(o.Scheduler)
 	s.appending = semaphore.NewWeighted(wal.MostAtOnce)
 	s.shelves.init(o.Ledger.Floor(), o.Sizes.MostShare)
@@ -162,6 +166,13 @@ func (s *Set) Flush(ctx context.Context) {
 func (s *Set) Wait() { s.running.Wait() }
 
 func (s *Set) all() map[cluster.ShardID]*replica { return *s.replicas.Load() }
+
+func (s *Set) queuesOf(shard cluster.ShardID) *front.Queues {
+	if r := s.all()[shard]; r != nil {
+		return &r.queues
+	}
+	return nil
+}
 
 func (s *Set) getOrStart(id cluster.ShardID) *replica {
 	if r := s.all()[id]; r != nil {

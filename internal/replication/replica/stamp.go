@@ -1,6 +1,8 @@
 package replica
 
-import "time"
+import (
+	"time"
+)
 
 // PassTime has this node's heads give their entries later times than one that some shard has had, in milliseconds.
 // That changes nothing while the clocks agree. After they were ahead, it lets an archive pass the records of that time.

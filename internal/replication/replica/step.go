@@ -8,6 +8,7 @@ import (
 	"example.com/catena/internal/base/rounds"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/replication/chain"
+	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -62,10 +63,10 @@ func (r *replica) noteAwaited(call *store.Call) {
 // callsInProgress leaves out calls that are stuck. They gain nothing from the
 // clock, which would keep an idle node busy for as long as the chain cannot be repaired.
 func (r *replica) callsInProgress() (calls int) {
-	if w := &r.writes; len(w.proposed) > 0 && r.now-w.proposed[0].began < maxQueueDelay {
+	if w := &r.writes; len(w.proposed) > 0 && r.now-w.proposed[0].began < front.MaxQueueDelay {
 		calls += w.calls
 	}
-	if rs := &r.reads; r.now-rs.began < maxQueueDelay {
+	if rs := &r.reads; r.now-rs.began < front.MaxQueueDelay {
 		calls += len(rs.confirming)
 	}
 	return calls

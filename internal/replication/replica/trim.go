@@ -1,6 +1,8 @@
 package replica
 
-import "unsafe"
+import (
+	"unsafe"
+)
 
 // trimLists gives back the room that a burst of calls has taken. A decoded call has several times
 // the size of a small request, and each replica in turn can get all of a client's calls at once.

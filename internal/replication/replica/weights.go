@@ -1,6 +1,8 @@
 package replica
 
-import "example.com/catena/internal/base/wire"
+import (
+	"example.com/catena/internal/base/wire"
+)
 
 // A node's replicas step in turn, so what a step takes from each backlog is that kind's share of a node that is overloaded.
 // Small writes get smallParts of the work for each part that reads get, and bulk writes too (journal/overload.md).

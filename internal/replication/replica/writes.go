@@ -10,6 +10,7 @@ import (
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fault"
 	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store"
@@ -18,10 +19,9 @@ import (
 const (
 	// An entry costs the same messages and syncs whatever its size. So only
 	// eagerEntries may be in flight however small they are; a further one must
-	// be worth fullBatch bytes of requests, or those of longestGather.
-	eagerEntries  = 16
-	fullBatch     = 32 << 10
-	longestGather = 1500 * time.Microsecond
+	// be worth fullBatch bytes of requests, or those of front.LongestGather.
+	eagerEntries = 16
+	fullBatch    = 32 << 10
 	// maxBatch bounds the time for which one entry keeps a replica busy.
 	maxBatch = 128 << 10
 	// Calls take several times their size once they are parked or executed, so a batch is a part of a share.
@@ -32,13 +32,13 @@ const (
 
 // writes is the head's pipeline: queued, ready to run, and proposed.
 type writes struct {
-	queue    queue
+	queue    front.Queue
 	bulk     bulkWrites
 	ready    lineup
 	proposed []proposal
-	spare    []answers
+	spare    []front.Answers
 	// executed gathers the answers of the entry being made, through addAnswer, which is bound once.
-	executed  answers
+	executed  front.Answers
 	addAnswer func(*store.Call, []byte)
 	// answerBytes is the size of the answers in proposed. Replays and conflicts add to
 	// it, but not to their entry.
@@ -71,7 +71,7 @@ type writes struct {
 type proposal struct {
 	at      cluster.Position
 	began   time.Duration
-	answers answers
+	answers front.Answers
 	letters cross.Outbox
 	moves   []move.Letter
 	// then is set by proposeRecord.
@@ -114,7 +114,7 @@ func (r *replica) propose() bool {
 	r.dropHeard()
 	r.post(entry.Mail.Now)
 	p := proposal{answers: w.executed, letters: entry.Mail.Committed, moves: entry.Letters}
-	w.executed = answers{}
+	w.executed = front.Answers{}
 	r.earnForBulk(used)
 	r.ran(&w.ready, used)
 	r.postpone(&w.ready)
@@ -124,7 +124,7 @@ func (r *replica) propose() bool {
 	} else {
 		w.spare = append(w.spare, p.answers)
 	}
-	if w.ready.backlog() > 0 && used > 0 || w.queue.await(leastBatch(len(w.proposed))) > 0 || r.store.Sweeping() || r.crossing() {
+	if w.ready.backlog() > 0 && used > 0 || w.queue.Await(leastBatch(len(w.proposed))) > 0 || r.store.Sweeping() || r.crossing() {
 		r.more = true
 	}
 	return entry.Made()
@@ -180,8 +180,8 @@ func (r *replica) logProposal(entry store.Proposal, p proposal) {
 		w.filled++
 	}
 	w.proposed = append(w.proposed, p)
-	w.answerBytes += len(p.answers.encoded)
-	w.calls += p.answers.calls
+	w.answerBytes += p.answers.Bytes()
+	w.calls += p.answers.Calls()
 }
 
 // answerWrite keeps a write's answer for its entry, and the memory that it has reserved until that is applied.
@@ -191,7 +191,7 @@ func (r *replica) answerWrite(call *store.Call, reply []byte) {
 		r.leases.moved.Take(lease)
 	}
 	r.audit(call, reply)
-	r.writes.executed.add(call, reply)
+	r.writes.executed.Add(call, reply)
 }
 
 // leastBatch is the bytes of calls that are worth an entry beside those in flight.
@@ -213,7 +213,7 @@ func (r *replica) takeWrites(bulkToo bool) {
 	if l.backlog() == 0 {
 		least = leastBatch(len(w.proposed))
 	}
-	if queued := w.queue.await(least); queued > 0 {
+	if queued := w.queue.Await(least); queued > 0 {
 		// More than a batch is a backlog already, and another partition's call may be at its end.
 		if queued > most {
 			most = sortedBatches * r.set.batch()
@@ -255,9 +255,9 @@ func (r *replica) committed(at cluster.Position) {
 	if then := w.proposed[0].then; then != nil {
 		then(nil)
 	} else {
-		w.answerBytes -= len(w.proposed[0].answers.encoded)
-		w.calls -= w.proposed[0].answers.calls
-		w.proposed[0].answers.send(r.shard)
+		w.answerBytes -= w.proposed[0].answers.Bytes()
+		w.calls -= w.proposed[0].answers.Calls()
+		w.proposed[0].answers.Send(r.shard)
 		r.post(w.proposed[0].letters.Open())
 		r.postMoves(w.proposed[0].moves)
 		r.set.commitTimes.Observe((r.now - w.proposed[0].began).Seconds())
@@ -280,11 +280,11 @@ func (r *replica) stepDown() {
 		if then := w.proposed[i].then; then != nil {
 			then(errDeposed)
 		}
-		w.proposed[i].answers.sendInstead(r.shard, unknown)
+		w.proposed[i].answers.SendInstead(r.shard, front.Unknown)
 	}
 	w.proposed, w.answerBytes, w.calls = nil, 0, 0
 	l := &w.ready
 	l.arrived = r.takeCalls(l.arrived, &l.buffers, &w.queue, 1, math.MaxInt)
 	l.arrived = r.takeCalls(l.arrived, &l.buffers, &w.bulk.queue, 1, math.MaxInt)
-	r.dismissAll(l, wrongNode)
+	r.dismissAll(l, front.WrongNode)
 }

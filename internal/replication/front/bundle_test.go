@@ -1,4 +1,4 @@
-package replica
+package front
 
 import (
 	"encoding/binary"
@@ -36,7 +36,7 @@ func TestAnswersShareAWriteWithinTheClientsSlack(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			sender, writes, began := transport.NewSender(math.MaxInt), make(writeTimes, c.answers), time.Now()
 			go func() { _ = sender.Run(writes, t.Context().Done()) }()
-			to := &client{sender: sender, bundler: bundler{sender: sender}}
+			to := &Client{sender: sender, bundler: bundler{sender: sender}}
 			to.Frame(wire.SlackShard, binary.AppendUvarint(nil, c.slack), nil)
 			to.owed.Store(int64(c.owed))
 			for range c.answers {

@@ -1,4 +1,4 @@
-package replica
+package front
 
 import (
 	"encoding/binary"
@@ -14,7 +14,7 @@ import (
 
 // tender visits all connected clients from one goroutine. With a timer for each, thousands of idle ones would keep the cores waking.
 type tender struct {
-	// clients maps each *client to its *lastVisit.
+	// clients maps each *Client to its *lastVisit.
 	clients sync.Map
 	started sync.Once
 }
@@ -27,19 +27,19 @@ type lastVisit struct {
 	told                 uint64
 }
 
-func (t *tender) add(c *client) {
-	t.clients.Store(c, &lastVisit{movedAt: c.set.now()})
-	t.started.Do(func() { go t.run(c.set) })
+func (t *tender) add(c *Client) {
+	t.clients.Store(c, &lastVisit{movedAt: c.server.now()})
+	t.started.Do(func() { go t.run(c.server) })
 }
 
-func (t *tender) remove(c *client) { t.clients.Delete(c) }
+func (t *tender) remove(c *Client) { t.clients.Delete(c) }
 
-func (t *tender) run(s *Set) {
+func (t *tender) run(s *Server) {
 	const visitsAtOnce = 256
-	for sleep.For(s.ctx, signOfLifeEvery) {
+	for sleep.For(s.ctx, SignOfLifeEvery) {
 		visits := 0
 		for c, last := range t.clients.Range {
-			c.(*client).tend(last.(*lastVisit))
+			c.(*Client).tend(last.(*lastVisit))
 			if visits++; visits%visitsAtOnce == 0 {
 				runtime.Gosched()
 			}
@@ -50,8 +50,8 @@ func (t *tender) run(s *Set) {
 // tend hangs up on a client that is idle, or whose frame stands still. It sends empty frames while the node
 // receives a call or works on one. Or the client would take the connection for dead, and the work would start again.
 // Those say how far its frames have come. It also tells the client when the cluster has other nodes. It never blocks.
-func (c *client) tend(v *lastVisit) {
-	now, intake, before := c.set.now(), c.intake.Load(), v.taken
+func (c *Client) tend(v *lastVisit) {
+	now, intake, before := c.server.now(), c.intake.Load(), v.taken
 	var sign wire.Intake
 	if v.taken = c.taken.Load(); intake != receiving || v.taken-v.moved >= ledger.Piece || c.frames.Load() != v.frames {
 		v.movedAt, v.moved, v.frames = now, v.taken, c.frames.Load()

@@ -1,4 +1,4 @@
-package replica
+package front
 
 import (
 	"example.com/catena/internal/base/cluster"
@@ -14,7 +14,7 @@ type Maps struct {
 }
 
 // answerMap takes a frame for wire.MapShard. A client asks one question at a time, and any further one is ignored.
-func (c *client) answerMap(question []byte) {
+func (c *Client) answerMap(question []byte) {
 	if c.askedForMap.Swap(true) {
 		return
 	}

@@ -1,4 +1,4 @@
-package replica
+package front
 
 import (
 	"unsafe"
@@ -9,8 +9,8 @@ import (
 	"example.com/catena/internal/storage/store"
 )
 
-// roleFor returns the role that a call needs. A new kind needs an admin, and so is audited, until it has a case of its own.
-func roleFor(kind wire.Kind) transport.Role {
+// RoleFor returns the role that a call needs. A new kind needs an admin, and so is audited, until it has a case of its own.
+func RoleFor(kind wire.Kind) transport.Role {
 	switch kind {
 	case wire.KindRead:
 		return transport.Reader
@@ -21,8 +21,8 @@ func roleFor(kind wire.Kind) transport.Role {
 }
 
 // permit returns why the client may not make a request, or nil. It needs the same role in every partition that it names.
-func (c *client) permit(request []byte) error {
-	need := roleFor(wire.KindOf(request))
+func (c *Client) permit(request []byte) error {
+	need := RoleFor(wire.KindOf(request))
 	for partition := range wire.PartitionsOf(request) {
 		if err := c.caller.Require(need, unsafe.String(unsafe.SliceData(partition), len(partition))); err != nil {
 			return err
@@ -31,9 +31,13 @@ func (c *client) permit(request []byte) error {
 	return nil
 }
 
-var _ store.Asker = (*client)(nil)
+var _ store.Asker = (*Client)(nil)
 
-func (c *client) Sight() wire.Sight { return c.caller.Sight() }
+// Sight implements store.Asker.
+func (c *Client) Sight() wire.Sight { return c.caller.Sight() }
+
+// Caller returns who the client is.
+func (c *Client) Caller() *transport.Caller { return &c.caller }
 
 // deniedBriefly keeps the answers to a frame from being many times its size.
 var deniedBriefly = denial("the certificate does not allow this")
@@ -44,13 +48,13 @@ func denial(message string) []byte {
 
 // keepPermitted answers the calls of a frame that the client may not make, and moves the others to its
 // start. It returns those, or none of a frame that is malformed or mixes reads and writes, which ends the connection.
-func (c *client) keepPermitted(shard cluster.ShardID, body []byte, reads bool) []byte {
+func (c *Client) keepPermitted(shard cluster.ShardID, body []byte, reads bool) []byte {
 	var denials []byte
 	kept := body[:0]
 	for rest := body; len(rest) > 0; {
 		d := wire.NewDecoder(rest)
 		tag, _, request := wire.DecodeCall(&d)
-		if d.Err() != nil || isRead(request) != reads {
+		if d.Err() != nil || IsRead(request) != reads {
 			c.hangUp()
 			return nil
 		}
