@@ -35,6 +35,8 @@ func (d *database) noteLoss(lostIn cluster.Era) {
 // checkLoss holds the answers that need a loss to their causes. It reports whether the outcome is one of them.
 func (d *database) checkLoss(x *execution, a *attempt, now *store.Now, got *wire.Outcome) bool {
 	r, known := a.request, x.after.verdict(a.id) != nil
+	// A loss can bring back the refusal of an earlier use.
+	known = known && (len(r.Name) == 0 || x.after.verdict(a.id).outcome.Status != wire.Refused)
 	switch got.Message {
 	case store.Unchecked:
 		if d.counts[UncheckedCalls]++; !d.mayBeUnchecked || known || r.Kind == wire.KindCommit && !r.Spans {

@@ -88,11 +88,11 @@ func (x *callExecution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict 
 	if s.Recorded = row.Bytes != nil; err == nil && s.Recorded {
 		s.Outcome, err = x.outcomeOf(r, &row)
 	}
-	if err == nil && c.Named && (!s.Recorded || c.BeginsAfter(s.Outcome.End)) {
+	if err == nil && c.Named && (!s.Recorded || c.BeginsAfter(s.Outcome.End) || s.Outcome.Stamp.Fence.Gone != 0) {
 		r.mark, err = x.markOf(r)
 		s.Mark = r.mark
 	}
-	if err == nil && c.Named && !s.Recorded && c.ReliesOnGuests() {
+	if err == nil && c.Named && (!s.Recorded || s.Outcome.Refused) && c.ReliesOnGuests() {
 		s.Trace, err = x.traceAt(record.HomeTraceName(r.Partition, r.Name))
 	}
 	return row.Bytes, err
@@ -104,6 +104,7 @@ func (x *callExecution) outcomeOf(r *request, row *wire.Value) (o ids.Outcome, e
 		return o, nil
 	}
 	guests := record.GuestsIn(verdict)
+	o.Refused = wire.Status(record.OutcomeIn(verdict)[0]) == wire.Refused
 	o.Stamp, o.OtherBody, o.Hidden = record.StampIn(verdict), !record.Answers(verdict, &r.Request), guests != nil && !x.view.call.maySee(r, guests)
 	if r.mayBeUndone(&x.overlay.Meta, verdict) {
 		o.Undone, err = x.hasTombstone(r)

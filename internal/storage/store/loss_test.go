@@ -277,3 +277,26 @@ func TestAGuestTakesNoPartOfAnIDThatIsPastItsWindow(t *testing.T) {
 	b.guest.commitRecords(&record.SetHorizon{Horizon: ids.Horizon{Edge: record.ClockAt(startClock.Wall) + 1}})
 	b.pays(wire.TooOld, "a call whose trace may have gone", unnamed)
 }
+
+func TestAnEndThatWasPutOffLiftsNoTraceOfALaterUse(t *testing.T) {
+	for _, imported := range []bool{false, true} {
+		b := newBranches(t)
+		b.pays(wire.Applied, "the first use", time.Minute)
+		older := b.home.exported(t)
+		older.commitRecords(&record.Switch{Kind: record.Freeze})
+		b.wait(2 * time.Minute)
+		b.home.sweepAll()
+		b.pays(wire.Applied, "the second use", time.Hour)
+		b.wait(time.Second)
+		if older.clock = b.home.clock; imported {
+			b.home = older.exported(t)
+		} else {
+			b.home = older
+			b.home.commitRecords(&record.Switch{Kind: record.Thaw, After: 1})
+		}
+		b.wait(time.Second)
+		b.home.sweepAll()
+		b.wait(time.Second)
+		b.pays(wire.TooOld, "its second delivery", time.Hour)
+	}
+}

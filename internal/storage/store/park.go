@@ -131,7 +131,7 @@ func (f *fetch) readAgain(row *fetchedRow) {
 
 func (v *view) wantID(r *request) {
 	space, id := r.id()
-	if m := &v.shard.overlay.Meta; space == record.SpaceNamed && !r.Kind.EditsID() {
+	if m := &v.shard.overlay.Meta; space == record.SpaceNamed && (!r.Kind.EditsID() || r.Kind == wire.KindAdoptID && r.Verdict.Deadline != 0) {
 		for _, name := range r.markNames(m) {
 			v.want(space, name, true)
 		}

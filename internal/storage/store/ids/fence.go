@@ -14,8 +14,13 @@ type Fence struct {
 	// Gone is when the last use went. A call that began earlier is a repeat.
 	Gone Millis
 	// From is when a call must have begun to pass. One that began between the two may be a repeat from a clock that is ahead.
+	// The home knows what became of every use whose call began earlier. So it is before Gone where an end was put off, since
+	// older rows may have come back in that time, and a later use may have been lost.
 	From Millis
 }
+
+// Passes returns the first beginning that the fence does not turn away.
+func (f Fence) Passes() Millis { return max(f.Gone, f.From) }
 
 // Mark is the fence of a name that has no outcome, as its row keeps it.
 type Mark struct {
@@ -48,12 +53,12 @@ type Stamp struct {
 	SureFrom Millis
 }
 
-// MarkAtEnd returns what the use leaves when it ends. An attempt that does not tell its age could always run, so then that is for good.
-func (s Stamp) MarkAtEnd(end Millis) Mark {
+// MarkAtEnd returns what the use leaves when it ends, which was due at a time. An attempt that does not tell its age could always run, so then that is for good.
+func (s Stamp) MarkAtEnd(due, end Millis) Mark {
 	if s.NeedsMarkForGood() {
-		return Mark{Fence{end, end}, Never}
+		return Mark{Fence{end, due}, Never}
 	}
-	return Mark{Fence{end, end}, end + max(s.Keep, MarkLife)}
+	return Mark{Fence{end, due}, end + max(s.Keep, MarkLife)}
 }
 
 // NeedsMarkForGood reports whether a call with this name may have attempts that do not tell their age.

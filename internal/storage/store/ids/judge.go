@@ -34,12 +34,12 @@ type State struct {
 	// Recorded says that the ID has an Outcome.
 	Recorded bool
 	Outcome  Outcome
-	// Mark is the name's. Beside an outcome it is needed only for a call that BeginsAfter its end.
+	// Mark is the name's. Beside an outcome it is needed only for a call that BeginsAfter its end, or if the name had an earlier use.
 	Mark Mark
 	// StandIn says that an expiring ID had an outcome, or had expired, where its partition's rows have come from.
 	// Beside an outcome it says that this is a refusal, and that those rows may have the commit.
 	StandIn bool
-	// Trace is what a guest has told of the name. It is needed only for a call that ReliesOnGuests, and finds no outcome.
+	// Trace is what a guest has told of the name. It is needed only for a call that ReliesOnGuests, and finds no outcome or a refusal.
 	Trace Trace
 }
 
@@ -59,8 +59,8 @@ type Outcome struct {
 	Stamp Stamp
 	// End is zero for an ID that is kept for good, and for an expiring one.
 	End Millis
-	// TooOld says that this is the outcome.
-	TooOld bool
+	// TooOld and Refused say that this is the outcome.
+	TooOld, Refused bool
 	// OtherBody says that it is that of another request, and Hidden that the caller may not read all its partitions.
 	OtherBody, Hidden bool
 	// Undone says that the restore of its partition has left a tombstone. When that ends, Edge passes the ID.
@@ -172,14 +172,24 @@ func judgeBeginning(c *Call, s *State) Ruling {
 // judgeRepeat keeps an outcome from a call that could not have run when that was recorded. Such a call may have had one of its own.
 func judgeRepeat(c *Call, s *State) (ruling Ruling) {
 	o := &s.Outcome
-	switch {
+	fence := o.Stamp.Fence
+	if fence.Gone != 0 && fence.Gone == s.Mark.Gone {
+		// A stamp of release 0.7.0 has no From, but this is the mark that it was made behind.
+		fence.From = max(fence.From, s.Mark.From)
+	}
+	// A loss can bring back a refusal whose name has since been used again, with guests.
+	switch hides := o.Refused && c.Named && c.ReliesOnGuests(); {
+	case hides && s.Unchecked != 0:
+		return Ruling{Answer: Wait}
+	case hides && s.Trace.Bars(c, fence.Passes()):
+		ruling.Answer = MayBeLost
 	case c.MayPrecede(o.Stamp.SureFrom):
 		ruling.Answer = Unsure
 	case o.TooOld:
 		ruling.Answer = Expired
 	case !c.Named || c.Kind == wire.KindPeek:
 	case c.Dated:
-		ruling = o.Stamp.Fence.judge(c, o.Stamp.Made, s.Time)
+		ruling = fence.judge(c, o.Stamp.Made, s.Time)
 	case o.Stamp.AfterUndated && c.Kind != wire.KindResolve:
 		ruling.Answer = NeedsBeginning
 	}
@@ -195,7 +205,7 @@ func judgeRepeat(c *Call, s *State) (ruling Ruling) {
 		ruling.Answer = Replay
 	}
 	// The next attempt of a call from past the ID's end would pass for a new call. In a frozen shard the end itself moves to the thaw.
-	if c.BeginsAfter(o.End) && c.Began >= s.Mark.From && c.Began <= s.Time+MostAhead && !(s.Frozen && c.Began <= s.Time) {
+	if c.BeginsAfter(o.End) && c.Began >= s.Mark.Passes() && c.Began <= s.Time+MostAhead && !(s.Frozen && c.Began <= s.Time) {
 		ruling.Mark = c.MarkAfter(o.End)
 	}
 	return ruling
@@ -203,7 +213,7 @@ func judgeRepeat(c *Call, s *State) (ruling Ruling) {
 
 // judge is for a dated call, which would run or would have run at a time.
 func (f Fence) judge(c *Call, at, now Millis) Ruling {
-	switch offer := max(now, f.From); {
+	switch offer := max(now, f.Passes()); {
 	case c.Began < f.Gone:
 		return Ruling{Answer: Repeat}
 	case c.Began > now+MostAhead:
@@ -231,7 +241,7 @@ func (s *State) CancelsFrom() Millis {
 // markOfAllBegun turns away every call that has begun, dated or not. One may have taken the present offer, and gets no other.
 func (s *State) markOfAllBegun() Mark {
 	latest := s.Time + MostAhead
-	return Mark{Fence{min(max(s.Time, s.Mark.From), latest) + 1, latest + 1}, Never}
+	return Mark{Fence{min(max(s.Time, s.Mark.Passes()), latest) + 1, latest + 1}, Never}
 }
 
 // ReliesOnGuests reports whether a missing outcome is enough for the call only if no guest has a part under its ID. Any run of an update may have had guests.

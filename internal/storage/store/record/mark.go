@@ -61,7 +61,7 @@ func MarkValue(m ids.Mark) wire.Value {
 // EarliestIn returns the least that meta.earliest must be in a shard that is given this mark. One with an end may be dropped on its way.
 func EarliestIn(v *wire.Value) ids.Millis {
 	if m := MarkIn(v); m.IsErasure() || m.Until != ids.Never {
-		return m.From
+		return m.Passes()
 	}
 	return 0
 }
