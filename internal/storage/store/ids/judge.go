@@ -173,8 +173,8 @@ func judgeBeginning(c *Call, s *State) Ruling {
 func judgeRepeat(c *Call, s *State) (ruling Ruling) {
 	o := &s.Outcome
 	fence := o.Stamp.Fence
-	if fence.Gone != 0 && fence.Gone == s.Mark.Gone {
-		// A stamp of release 0.7.0 has no From, but this is the mark that it was made behind.
+	if fence.Gone != 0 && fence.Gone == s.Mark.Gone && fence.Gone <= o.Stamp.Made {
+		// A stamp of release 0.7.0 has no From, but this is the mark that it was made behind. One that this use has raised is gone later.
 		fence.From = max(fence.From, s.Mark.From)
 	}
 	// A loss can bring back a refusal whose name has since been used again, with guests.

@@ -100,7 +100,7 @@ func TestJudge(t *testing.T) {
 		{"one from after its end", dated(wire.KindUpdate, noon, 0), State{Trace: Trace{noon - hour, noon}}, Ruling{Answer: Run}},
 		{"one whose mark covers the trace", dated(wire.KindUpdate, fence.From, 0), State{Mark: marked.Mark, Trace: Trace{Began: fence.From - 1}}, Ruling{Answer: Run}},
 		{"a resolve, which must not lift a later trace", undated(resolve), State{Mark: marked.Mark, Trace: Trace{Began: fence.From}}, Ruling{Answer: MayBeLost}},
-		{"a retry behind the fence of a stamp that has no From", dated(wire.KindCommit, noon-2, 0), State{Recorded: true, Outcome: Outcome{Stamp: Stamp{Fence: Fence{Gone: noon - 3}}}, Mark: Mark{Fence{noon - 3, noon - 1}, Never}}, Ruling{Answer: Repeat, Offer: noon}},
+		{"a retry behind the fence of a stamp that has no From", dated(wire.KindCommit, noon-2, 0), State{Recorded: true, Outcome: Outcome{Stamp: Stamp{Made: noon, Fence: Fence{Gone: noon - 3}}}, Mark: Mark{Fence{noon - 3, noon - 1}, Never}}, Ruling{Answer: Repeat, Offer: noon}},
 		{"a refusal that may hide a lost use", undated(resolve), State{Recorded: true, Outcome: Outcome{Refused: true}, Unchecked: noon}, Ruling{Answer: Wait}},
 		{"a refusal that does", undated(resolve), State{Recorded: true, Outcome: Outcome{Refused: true}, Trace: Trace{Began: noon}}, Ruling{Answer: MayBeLost}},
 		{"a refusal after a use that is known", undated(resolve), State{Recorded: true, Outcome: Outcome{Refused: true, Stamp: Stamp{Fence: fence}}, Trace: Trace{Began: fence.Gone - 1}}, Ruling{Answer: Replay}},
