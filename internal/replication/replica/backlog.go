@@ -104,8 +104,8 @@ func (l *waitingLine) change(now time.Duration, edit func([]place) []place) {
 func (r *replica) hasPlace(p place) bool { return p.of == r }
 
 // keepPlace puts the replica at the end of the line, unless it has a place.
-func (r *replica) keepPlace() {
-	own := place{r, r.set.partOfBacklog(r.follower.turnedAway), r.now}
+func (f *follower) keepPlace(r *replica) {
+	own := place{r, r.set.partOfBacklog(f.turnedAway), r.now}
 	r.set.line.change(r.now, func(places []place) []place {
 		if i := slices.IndexFunc(places, r.hasPlace); i >= 0 {
 			places[i] = own
@@ -147,13 +147,13 @@ type follower struct {
 }
 
 // countBacklog enters a follower's entries if they pass its shares and wait for the log or the database.
-func (r *replica) countBacklog(unapplied int) {
+func (f *follower) countBacklog(r *replica, unapplied int) {
 	part := 0
 	if s := r.set; unapplied > followerShares*s.share() && !r.chain.IsHead() && r.waitsForDisk() {
 		part = s.partOfBacklog(unapplied)
 	}
-	change := part - r.follower.backlog
-	if r.follower.backlog = part; change != 0 {
+	change := part - f.backlog
+	if f.backlog = part; change != 0 {
 		r.set.backlog.Add(int64(change))
 	}
 	if change < 0 {
@@ -184,18 +184,18 @@ func (r *replica) hasRoomFor(bytes int) bool {
 }
 
 // keepToRoom cuts off the entries that there is no room for. The rest of the message lets the earlier ones commit.
-func (r *replica) keepToRoom(from cluster.Peer, m *chain.Message) {
+func (f *follower) keepToRoom(r *replica, from cluster.Peer, m *chain.Message) {
 	bytes := 0
 	for i, payload := range m.Payloads {
 		if bytes += len(payload); !r.hasRoomFor(bytes) {
-			r.follower.turnedAway, r.follower.predecessor = max(len(payload), 1), from
+			f.turnedAway, f.predecessor = max(len(payload), 1), from
 			clear(m.Payloads[i:])
 			m.Payloads = m.Payloads[:i]
-			r.keepPlace()
+			f.keepPlace(r)
 			return
 		}
 	}
-	if bytes > 0 && r.follower.turnedAway == 0 {
+	if bytes > 0 && f.turnedAway == 0 {
 		r.leavePlace()
 	}
 }

@@ -194,7 +194,7 @@ func TestRoomInTheBacklogGoesToTheEntryThatWasTurnedAwayFirst(t *testing.T) {
 	takes := func(r *replica, size int) bool {
 		m := &chain.Message{Payloads: [][]byte{make([]byte, size)}}
 		r.follower.turnedAway = 0
-		r.keepToRoom(cluster.Peer{}, m)
+		r.follower.keepToRoom(r, cluster.Peer{}, m)
 		return len(m.Payloads) == 1
 	}
 	first, second, late := follower(), follower(), follower()

@@ -33,9 +33,9 @@ type bulkWrites struct {
 	allowance bulkAllowance
 }
 
-// takeBulk lines up a batch of bulk writes if one is due.
-func (r *replica) takeBulk() {
-	b, l := &r.writes.bulk, &r.writes.ready
+// take lines up a batch of bulk writes if one is due.
+func (b *bulkWrites) take(r *replica) {
+	l := &r.writes.ready
 	batch := b.allowance.limit(min(r.set.share(), bulkBatch))
 	queued := b.queue.Await(1)
 	if queued == 0 || batch <= 0 || !r.set.Stores.MaySave(r.wall, 0) {
@@ -46,7 +46,7 @@ func (r *replica) takeBulk() {
 		due = max(due, b.taken+bulkPause)
 	}
 	if paced && r.now < due {
-		r.wakeForBulk(due)
+		b.wakeAt(r, due)
 		return
 	}
 	calls := r.takeCalls(nil, &l.buffers, &b.queue, 1, batch)
@@ -56,7 +56,7 @@ func (r *replica) takeBulk() {
 	bytes := requestBytes(calls)
 	r.set.Stores.MaySave(r.wall, bytes)
 	if b.allowance.spend(bytes); paced && bytes > 0 {
-		r.payForBulk(bytes, calls[0].Arrived)
+		b.pay(r, bytes, calls[0].Arrived)
 	}
 	l.arrived = append(l.arrived, calls...)
 	r.more = r.more || b.queue.Await(1) > 0
@@ -72,13 +72,13 @@ func (r *replica) refuseIfBehindParked(call store.Call) bool {
 	return behind
 }
 
-func (r *replica) payForBulk(bytes int, oldest time.Duration) {
+func (b *bulkWrites) pay(r *replica, bytes int, oldest time.Duration) {
 	wait := r.set.Scheduler.AdmitBulk(r.wall, bytes, int(r.set.smallWrites.Swap(0)), float64(r.now-oldest)/float64(bulkPatience))
-	r.writes.bulk.paid = r.now + min(wait, bulkPatience/2)
+	b.paid = r.now + min(wait, bulkPatience/2)
 }
 
-func (r *replica) wakeForBulk(at time.Duration) {
-	if b := &r.writes.bulk; b.alarmSet != at {
+func (b *bulkWrites) wakeAt(r *replica, at time.Duration) {
+	if b.alarmSet != at {
 		b.alarmSet = at
 		r.set.Scheduler.After(at-r.now, r.inbox.wake)
 	}

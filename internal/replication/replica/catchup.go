@@ -81,9 +81,8 @@ func (c *catchUp) earn(bytes int) {
 	c.fetchCredit = min(c.fetchCredit+catchUpGain*bytes, mostFetchCredit)
 }
 
-// mayCatchUp reports whether an entry of that size may be applied now. If not, a wake follows.
-func (r *replica) mayCatchUp(size int) bool {
-	c := &r.catchUp
+// mayApply reports whether an entry of that size may be applied now. If not, a wake follows.
+func (c *catchUp) mayApply(r *replica, size int) bool {
 	if c.credit > 0 {
 		c.credit -= size
 		return true
@@ -99,8 +98,8 @@ func (r *replica) mayCatchUp(size int) bool {
 	return false
 }
 
-func (r *replica) endCatchUp() {
-	if c := &r.catchUp; c.end != nil {
+func (c *catchUp) finish() {
+	if c.end != nil {
 		c.end()
 		c.end = nil
 	}

@@ -48,21 +48,21 @@ func TestJoinersNeedPermitsToCatchUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		joiners := newJoiners(2)
 		first, second := joiners[0], joiners[1]
-		if first.mayCatchUp(1) || !first.gotPermit(0) || second.mayCatchUp(1) || second.gotPermit(longestRest) {
+		if first.catchUp.mayApply(first, 1) || !first.gotPermit(0) || second.catchUp.mayApply(second, 1) || second.gotPermit(longestRest) {
 			t.Fatal("want a permit for the first replica alone")
 		}
-		if !first.mayCatchUp(2*catchUpSlice) || first.mayCatchUp(1) {
+		if !first.catchUp.mayApply(first, 2*catchUpSlice) || first.catchUp.mayApply(first, 1) {
 			t.Fatal("want one entry of any size applied, and then none")
 		}
-		first.endCatchUp()
-		if second.gotPermit(0) || !second.gotPermit(nap) || !second.mayCatchUp(1) || !second.mayCatchUp(2) {
+		first.catchUp.finish()
+		if second.gotPermit(0) || !second.gotPermit(nap) || !second.catchUp.mayApply(second, 1) || !second.catchUp.mayApply(second, 2) {
 			t.Fatal("the permit did not pass to the second replica after a nap")
 		}
 		if first.gotPermit(longestRest) || !first.gotPermit(longestPermit) {
 			t.Fatal("want a permit that never ends to hold others up for a while, but not for good")
 		}
-		first.endCatchUp()
-		second.endCatchUp()
+		first.catchUp.finish()
+		second.catchUp.finish()
 		time.Sleep(longestRest)
 	})
 }
@@ -73,7 +73,7 @@ func TestAJoinerGainsOnItsChainWithoutAPermit(t *testing.T) {
 	const entry, arrivals = 1000, 500
 	applied := 0
 	for range arrivals {
-		for r.catchUp.earn(entry); r.mayCatchUp(entry); {
+		for r.catchUp.earn(entry); r.catchUp.mayApply(r, entry); {
 			applied++
 		}
 	}

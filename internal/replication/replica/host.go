@@ -46,7 +46,7 @@ func (h host) logEntry(e cluster.Entry) chain.Ticket {
 	h.set.Space.Logged(len(e.Payload))
 	// A joiner may never apply the entry, and gets others out of order.
 	if !h.chain.Serving() {
-		h.noteStandInLog(len(e.Payload))
+		h.standIn.noteLog(h.replica, len(e.Payload))
 		return h.issued(h.log.Append(e))
 	}
 	values := record.ValuesToDraft(e.Payload)
@@ -81,7 +81,7 @@ func (h host) Apply(e cluster.Entry) bool {
 	if !h.mayApply(len(e.Payload)) {
 		return false
 	}
-	if !h.chain.Serving() && !h.mayCatchUp(len(e.Payload)) || !h.store.Apply(e) {
+	if !h.chain.Serving() && !h.catchUp.mayApply(h.replica, len(e.Payload)) || !h.store.Apply(e) {
 		return false
 	}
 	h.readBack.idleTicks = 0

@@ -54,7 +54,7 @@ type backlogged struct {
 func (l *lineup) backlog() (calls int) { return l.fresh.Len() + l.resumed.Len() }
 
 // intake returns how many bytes of frames the replica may take for l in this step.
-func (r *replica) intake(l *lineup) int {
+func (l *lineup) intake(r *replica) int {
 	switch {
 	case l.backlog() == 0:
 		return r.set.batch()
@@ -80,33 +80,33 @@ func (r *replica) storeIsCrowded() bool {
 }
 
 // next returns calls to run, from each part of the backlog at most so many. The caller then tells ran how many it used.
-func (r *replica) next(l *lineup, most int) []store.Call {
+func (l *lineup) next(r *replica, most int) []store.Call {
 	crowded := r.storeIsCrowded()
 	if l.backlog() == 0 && !crowded {
 		return l.arrived
 	}
-	r.postpone(l)
+	l.postpone(r)
 	var allowed func(fair.Key) bool
 	if crowded {
 		allowed = func(flow fair.Key) bool { return !r.store.HasParked(flow) && !r.store.HasParked(^flow) }
 	}
 	takeFresh := func() {
 		if !crowded || r.store.ParkedPartitions() < fewPartitions {
-			r.fill(l, &l.fresh, allowed, most)
+			l.fill(r, &l.fresh, allowed, most)
 		}
 	}
 	// A long call's slice ends the batch, so only those before it run. It goes last, unless that has cost it its turn.
 	if !l.resumedFirst {
 		takeFresh()
 	}
-	if r.fill(l, &l.resumed, nil, most); l.resumedFirst {
+	if l.fill(r, &l.resumed, nil, most); l.resumedFirst {
 		takeFresh()
 	}
 	return l.batch
 }
 
 // fill adds at most so many calls of one part of the backlog to the batch.
-func (r *replica) fill(l *lineup, part *fair.Queue[backlogged], allowed func(fair.Key) bool, most int) {
+func (l *lineup) fill(r *replica, part *fair.Queue[backlogged], allowed func(fair.Key) bool, most int) {
 	// A call waits for a few steps on its way, so these must be short.
 	for room, had := min(fullBatch, r.set.batch()), len(l.batch); room > 0 && len(l.batch)-had < most; {
 		item, ok := part.Pop(allowed)
@@ -123,7 +123,7 @@ func (r *replica) fill(l *lineup, part *fair.Queue[backlogged], allowed func(fai
 }
 
 // ran is told how many of the calls from next were used.
-func (r *replica) ran(l *lineup, used int) {
+func (l *lineup) ran(r *replica, used int) {
 	if len(l.taken) == 0 {
 		l.arrived = slices.Delete(l.arrived, 0, used)
 		return
@@ -160,7 +160,7 @@ func flowOf(call *store.Call) fair.Key {
 }
 
 // postpone moves the calls that have arrived to the backlog. One with any room takes them all, so none is too large.
-func (r *replica) postpone(l *lineup) {
+func (l *lineup) postpone(r *replica) {
 	full := l.fresh.Size() >= r.set.share()
 	for i := range l.arrived {
 		call := &l.arrived[i]
@@ -200,7 +200,7 @@ func (r *replica) dismiss(call *store.Call, reply []byte) {
 }
 
 // dismissOlder refuses the calls that have been in the backlog since before t, and have not begun.
-func (r *replica) dismissOlder(l *lineup, t time.Duration) {
+func (l *lineup) dismissOlder(r *replica, t time.Duration) {
 	l.fresh.PopWhile(func(item *fair.Item[backlogged]) bool {
 		if item.Value.since >= t {
 			return false
@@ -211,7 +211,7 @@ func (r *replica) dismissOlder(l *lineup, t time.Duration) {
 }
 
 // dismissAll empties l.
-func (r *replica) dismissAll(l *lineup, reply []byte) {
+func (l *lineup) dismissAll(r *replica, reply []byte) {
 	for _, q := range [...]*fair.Queue[backlogged]{&l.fresh, &l.resumed} {
 		for q.Len() > 0 {
 			item, _ := q.Pop(nil)

@@ -47,15 +47,15 @@ func (l *leases) endEntry(seq cluster.Seq) {
 	}
 }
 
-func (r *replica) openLeases() {
-	l, all := &r.leases, r.set.Ledger
+func (l *leases) open(r *replica) {
+	all := r.set.Ledger
 	l.calls, l.entries, l.large = all.Calls.Lease(), all.Replication.Lease(), all.LargeWrites.Lease()
 	l.moved = all.Reads.Lease()
 	r.inbox.lease = all.Replication.Lease()
 	r.queues.SetAccount(&all.Calls)
 }
 
-func (r *replica) updateLeases() {
+func (l *leases) update(r *replica) {
 	var unapplied, parked, overlay int
 	if r.chain != nil {
 		_, unapplied = r.chain.Uncommitted()
@@ -65,11 +65,11 @@ func (r *replica) updateLeases() {
 		_, waiting := r.store.Waiting()
 		parked, overlay = parked+waiting+r.writes.heardBytes, r.store.OverlaySize()
 	}
-	l, writes := &r.leases, r.writes.ready.size()+parked
+	writes := r.writes.ready.size() + parked
 	l.calls.Track(writes + r.reads.ready.size() + r.writes.answerBytes + overlay)
-	l.entries.Track(unapplied + r.countReadBack())
-	r.countBacklog(unapplied)
-	r.forgetStandInLog()
+	l.entries.Track(unapplied + r.readBack.count(r))
+	r.follower.countBacklog(r, unapplied)
+	r.standIn.forgetLog(r)
 	if held := l.large.Held(); held > 0 {
 		l.large.Track(min(held, front.CopiesOfWrite*(writes+unapplied)))
 	}
@@ -90,9 +90,8 @@ const (
 // watchProgress keeps a head whose entries go nowhere from holding up the large writes of other chains.
 // Its bytes still count, and it keeps the overdraft while chains are only slow. Each further write
 // would then wait for the same disks, and hold up the small writes of its chain for that long.
-func (r *replica) watchProgress() {
-	l := &r.leases
-	defer r.probe()
+func (l *leases) watchProgress(r *replica) {
+	defer l.probe(r)
 	entries, _ := r.chain.Uncommitted()
 	if applied := r.chain.Progress().Applied; entries == 0 || applied != l.applied || !r.chain.IsHead() {
 		if applied != l.applied && l.stuck.Load() {
@@ -119,18 +118,18 @@ func (r *replica) passOverdraft(lease *ledger.Lease, of *ledger.Account) {
 }
 
 // stuckWithoutRoom reports whether the head must run no more calls until it has applied an entry. Any of them may move a large value.
-func (r *replica) stuckWithoutRoom() bool {
-	return r.leases.stuck.Load() && r.set.Ledger.Reads.Free() == 0
+func (l *leases) stuckWithoutRoom(r *replica) bool {
+	return l.stuck.Load() && r.set.Ledger.Reads.Free() == 0
 }
 
 // probe has an idle head propose an empty entry after a stuck one has passed the overdraft on. One fault stops many chains, and a
 // head finds that out only by an entry. If that were a large write, the node would come to keep one for each of those chains.
-func (r *replica) probe() {
+func (l *leases) probe(r *replica) {
 	passed := r.set.passedOverdrafts.Load()
-	if passed == r.leases.probed || !r.chain.Leading() || r.writes.pauses > 0 {
+	if passed == l.probed || !r.chain.Leading() || r.writes.pauses > 0 {
 		return
 	}
-	r.leases.probed = passed
+	l.probed = passed
 	entries, _ := r.chain.Uncommitted()
 	if _, window := r.headLimits(); entries == 0 && window > 0 {
 		r.proposeRecord(nil, func(error) {})

@@ -72,9 +72,9 @@ func (m *manyChains) commit(shard cluster.ShardID, op wire.Op) wire.Tag {
 func (m *manyChains) outwait(shard cluster.ShardID) {
 	m.node.rig.until("the head is stuck", func() (stuck bool) {
 		m.node.insideShard(shard, func(r *replica) {
-			r.watchProgress()
+			r.leases.watchProgress(r)
 			r.leases.movedAt -= front.MaxQueueDelay
-			r.watchProgress()
+			r.leases.watchProgress(r)
 			stuck = r.leases.stuck.Load()
 		})
 		return stuck
@@ -84,7 +84,7 @@ func (m *manyChains) outwait(shard cluster.ShardID) {
 func (m *manyChains) awaitMoving(shard cluster.ShardID) {
 	m.node.rig.until("the head moves again", func() (moved bool) {
 		m.node.insideShard(shard, func(r *replica) {
-			r.watchProgress()
+			r.leases.watchProgress(r)
 			moved = !r.leases.stuck.Load()
 		})
 		return moved
@@ -229,7 +229,7 @@ func TestChainsThatAreOnlySlowGetNoFurtherLargeWrites(t *testing.T) {
 	// But a chain that has stopped keeps the others out only for so long.
 	m.node.insideShard(1, func(r *replica) {
 		r.leases.movedAt -= slowPatience
-		r.watchProgress()
+		r.leases.watchProgress(r)
 	})
 	m.expect(next, wire.Applied)
 }
@@ -295,7 +295,7 @@ func TestChainsThatHaveStoppedTogetherDoNotEachKeepALargeWrite(t *testing.T) {
 	m.outwait(2)
 	m.expect(m.put(1, largeValue), wire.Retryable)
 	m.expect(m.put(2, largeValue), wire.Retryable)
-	m.node.insideShard(3, (*replica).watchProgress)
+	m.node.insideShard(3, func(r *replica) { r.leases.watchProgress(r) })
 	m.expect(m.put(3, largeValue), wire.Applied)
 	m.heal()
 	m.expect(first, wire.Applied)

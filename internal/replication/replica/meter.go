@@ -72,8 +72,8 @@ func (t tally) Write(p []byte) (int, error) {
 }
 
 // publish copies out the state that only the replica's steps may read.
-func (r *replica) publish() {
-	m, now, progress := &r.meter, r.set.now(), r.chain.Progress()
+func (m *meter) publish(r *replica) {
+	now, progress := r.set.now(), r.chain.Progress()
 	m.heat.Advance(now)
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -85,7 +85,7 @@ func (r *replica) publish() {
 	if m.waitingSince = 0; len(r.writes.proposed) > 0 {
 		m.waitingSince = r.writes.proposed[0].began
 	}
-	r.publishHolds(now)
+	m.publishHolds(r, now)
 	if w := &m.window; now-w.began >= rateWindow {
 		writes, reads, seconds := m.writes.Load(), m.reads.Load(), (now - w.began).Seconds()
 		s.Writes, s.Reads = float64(writes-w.writes)/seconds, float64(reads-w.reads)/seconds
@@ -93,8 +93,7 @@ func (r *replica) publish() {
 	}
 }
 
-func (r *replica) publishHolds(now time.Duration) {
-	m := &r.meter
+func (m *meter) publishHolds(r *replica, now time.Duration) {
 	var p store.Pending
 	if r.chain.IsHead() && r.store != nil {
 		p = r.store.Pending()

@@ -98,7 +98,7 @@ func (r *replica) readOwnLog(job chain.JobID, span cluster.Span) {
 		lease.Set(sizeOf(entries))
 		r.finish(asker, func() { asker.Fetched(job, entries, err) })
 		r.inbox.do(func() {
-			r.countReadBack()
+			r.readBack.count(r)
 			shelf.add(-shelf.place)
 			lease.Release()
 		})
@@ -106,17 +106,17 @@ func (r *replica) readOwnLog(job chain.JobID, span cluster.Span) {
 	shelf.take(func() { r.set.Scheduler.Go(read) })
 }
 
-// countReadBack sets the replica's part from what its chain has, and returns those bytes.
-func (r *replica) countReadBack() (held int) {
+// count sets the replica's part from what its chain has, and returns those bytes.
+func (b *readBack) count(r *replica) (held int) {
 	if r.chain != nil {
 		held = r.chain.ReadBack()
 	}
-	had, has := r.readBack, readBack{}
+	had, has := *b, readBack{}
 	if held > 0 {
 		has = readBack{shelf: r.replayShelf(), idleTicks: had.idleTicks}
 		has.bytes = min(held, has.shelf.place)
 	}
-	if r.readBack = has; has == had {
+	if *b = has; has == had {
 		return held
 	}
 	if has.shelf != nil {
@@ -129,8 +129,7 @@ func (r *replica) countReadBack() (held int) {
 }
 
 // yieldShelf follows each tick. It keeps shards whose flushes are stuck from stopping the others' replays.
-func (r *replica) yieldShelf() {
-	b := &r.readBack
+func (b *readBack) yieldShelf(r *replica) {
 	if b.shelf == nil {
 		return
 	}

@@ -46,13 +46,13 @@ type readRound struct {
 	calls, buffers, bytes int
 }
 
-// serveReads answers confirmed reads, at least one group of them, and starts the next round.
-func (r *replica) serveReads() {
-	rs, l := &r.reads, &r.reads.ready
+// serve answers confirmed reads, at least one group of them, and starts the next round.
+func (rs *reads) serve(r *replica) {
+	l := &rs.ready
 	if r.answerConsumers(); r.lacksCessions() {
 		return
 	}
-	for r.readsDue() {
+	for rs.due(r) {
 		due := rs.rounds[0]
 		l.arrived, l.buffers = append(l.arrived, rs.confirming[:due.calls]...), append(l.buffers, rs.buffers[:due.buffers]...)
 		rs.confirming, rs.buffers = slices.Delete(rs.confirming, 0, due.calls), slices.Delete(rs.buffers, 0, due.buffers)
@@ -62,18 +62,18 @@ func (r *replica) serveReads() {
 		r.budget = min(r.budget, readsTurn)
 	}
 	for first := true; len(l.arrived)+l.backlog() > 0 && (first || r.budget > 0); first = false {
-		calls := r.next(l, readGroup)
+		calls := l.next(r, readGroup)
 		if len(calls) == 0 {
 			break
 		}
-		r.ran(l, r.answerReads(calls))
+		l.ran(r, r.answerReads(calls))
 	}
 	r.more = r.more || len(l.arrived) > 0
-	if r.postpone(l); len(rs.rounds) < mostRounds {
-		r.confirmReads()
+	if l.postpone(r); len(rs.rounds) < mostRounds {
+		rs.confirm(r)
 	}
 	// A chain of one member confirms with no message that would wake us.
-	r.more = r.more || r.readsDue()
+	r.more = r.more || rs.due(r)
 }
 
 // answerReads runs groups of the calls while the budget lasts, and returns how many it used.
@@ -101,10 +101,9 @@ func wouldGoUnread(call store.Call) bool {
 	return c.Behind() && !call.Slow() || c.Gone()
 }
 
-// confirmReads starts a round for the queued reads. All rounds together take in no more than one may.
-func (r *replica) confirmReads() {
-	rs := &r.reads
-	most := r.intake(&rs.ready)
+// confirm starts a round for the queued reads. All rounds together take in no more than one may.
+func (rs *reads) confirm(r *replica) {
+	most := rs.ready.intake(r)
 	for _, earlier := range rs.rounds {
 		most -= earlier.bytes
 	}
@@ -127,9 +126,9 @@ func (r *replica) confirmReads() {
 	r.chain.Flush()
 }
 
-// readsDue reports whether a round of confirmations has ended.
-func (r *replica) readsDue() bool {
-	return len(r.reads.rounds) > 0 && r.chain.Confirmed() >= r.reads.rounds[0].number
+// due reports whether a round of confirmations has ended.
+func (rs *reads) due(r *replica) bool {
+	return len(rs.rounds) > 0 && r.chain.Confirmed() >= rs.rounds[0].number
 }
 
 var longAnswer = (&wire.Outcome{Status: wire.Retryable, Reason: wire.ReasonLongAnswer}).Append(nil)
@@ -152,11 +151,10 @@ func (r *replica) answerRead(call *store.Call, reply []byte) {
 	}
 }
 
-// refuseReads is for a replica that is not a full member.
-func (r *replica) refuseReads() {
-	rs := &r.reads
+// refuse is for a replica that is not a full member.
+func (rs *reads) refuse(r *replica) {
 	r.answerConsumers()
-	r.dismissAll(&rs.ready, front.WrongNode)
+	rs.ready.dismissAll(r, front.WrongNode)
 	rs.confirming = r.refuse(r.takeCalls(rs.confirming, &rs.buffers, &rs.queue, 1, math.MaxInt), front.WrongNode)
 	rs.rounds = rs.rounds[:0]
 	rs.buffers.Release()

@@ -3,7 +3,7 @@ package replica
 // receive gives the chain the step's messages.
 func (r *replica) receive() {
 	if in := &r.follower; in.turnedAway > 0 {
-		if r.keepPlace(); r.hasRoomFor(in.turnedAway) {
+		if in.keepPlace(r); r.hasRoomFor(in.turnedAway) {
 			in.turnedAway = 0
 			r.chain.LinkReset(in.predecessor)
 		}
@@ -24,7 +24,7 @@ func (r *replica) receive() {
 			bytes += len(payload)
 		}
 		r.set.beginAppend(bytes)
-		r.keepToRoom(in.from, m)
+		r.follower.keepToRoom(r, in.from, m)
 		r.source = in.buffer
 		r.chain.Receive(in.from, m)
 		r.set.endAppend(bytes)

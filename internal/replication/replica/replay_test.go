@@ -24,7 +24,7 @@ func (r *rig) replayingHead(readable chan struct{}) (a *testNode, gotPermit func
 		return replaying
 	})
 	joiner := idleReplica(a.Set)
-	joiner.mayCatchUp(1)
+	joiner.catchUp.mayApply(joiner, 1)
 	return a, func() bool {
 		joiner.inbox.take(&joiner.batch)
 		return len(joiner.batch.tasks) > 0

@@ -91,7 +91,7 @@ type shardCopy struct {
 func newReplica(s *Set, shard cluster.ShardID) *replica {
 	r := &replica{set: s, shard: shard, logger: s.Logger.With("shard", shard)}
 	r.queues = front.Queues{Reads: &r.reads.queue, Writes: &r.writes.queue, Bulk: &r.writes.bulk.queue, Stuck: &r.leases.stuck, Wake: r.inbox.wake}
-	r.openLeases()
+	r.leases.open(r)
 	r.inbox.task = s.Scheduler.NewTask(shard, r.run)
 	r.writes.addAnswer, r.reads.answer = r.answerWrite, r.answerRead
 	r.folder = folder{set: s, shard: shard, wake: r.inbox.wakeForStore}
@@ -146,21 +146,21 @@ func (r *replica) configure(c *cluster.Config) {
 func (r *replica) tick() {
 	r.chain.LimitBacklog(r.set.share())
 	r.chain.Tick()
-	r.publish()
+	r.meter.publish(r)
 	r.writes.moves.ticked = true
-	r.watchProgress()
+	r.leases.watchProgress(r)
 	r.watchLatched()
-	r.yieldShelf()
+	r.readBack.yieldShelf(r)
 	r.tendStore(r.now)
 	stale := r.now - 2*front.MaxQueueDelay
 	r.writes.queue.RefuseOlder(r.shard, stale, front.Overloaded)
 	r.writes.bulk.queue.RefuseOlder(r.shard, stale, front.Overloaded)
 	r.reads.queue.RefuseOlder(r.shard, stale, front.Overloaded)
-	r.dismissOlder(&r.writes.ready, stale)
-	r.dismissOlder(&r.reads.ready, stale)
+	r.writes.ready.dismissOlder(r, stale)
+	r.reads.ready.dismissOlder(r, stale)
 	if r.writes.openAt < stale {
 		// Those that have begun hold memory, for which other chains' calls may be waiting.
-		r.dismissAll(&r.writes.ready, front.Overloaded)
+		r.writes.ready.dismissAll(r, front.Overloaded)
 	}
 	r.trimLists()
 }
@@ -199,7 +199,7 @@ func (r *replica) refuseByRole() {
 		r.stepDown()
 	}
 	if gone || !r.chain.Serving() {
-		r.refuseReads()
+		r.reads.refuse(r)
 	}
 	r.immediate.Send(r.shard)
 }
@@ -210,5 +210,5 @@ func (r *replica) endStep() {
 	if r.erase {
 		r.eraseCopy()
 	}
-	r.updateLeases()
+	r.leases.update(r)
 }

@@ -21,9 +21,8 @@ type standIn struct {
 	asking         bool
 }
 
-// noteStandInLog follows each entry that is logged.
-func (r *replica) noteStandInLog(bytes int) {
-	s := &r.standIn
+// noteLog follows each entry that is logged.
+func (s *standIn) noteLog(r *replica, bytes int) {
 	if !r.chain.LeavesGapOpen() {
 		return
 	}
@@ -49,9 +48,9 @@ func (r *replica) noteStandInLog(bytes int) {
 	})
 }
 
-// forgetStandInLog follows each step. A log outlasts its replica's place in the chain, until it is erased or the copy is full.
-func (r *replica) forgetStandInLog() {
-	if s := &r.standIn; s.logged > 0 && (r.chain == nil || r.chain.Serving()) {
+// forgetLog follows each step. A log outlasts its replica's place in the chain, until it is erased or the copy is full.
+func (s *standIn) forgetLog(r *replica) {
+	if s.logged > 0 && (r.chain == nil || r.chain.Serving()) {
 		r.set.standInLogs.Add(-s.logged)
 		s.logged, s.lookAt = 0, 0
 	}

@@ -96,7 +96,7 @@ func (r *replica) step(now time.Time, budget int) (more bool) {
 	}
 	r.applying = r.leftEntries && (r.applying || !r.mayLag())
 	if more = r.more || r.applying; !more {
-		r.endCatchUp()
+		r.catchUp.finish()
 	}
 	r.noteReplay(r.serving() && r.chain.Replaying() && r.progress.idleTicks.Load() < stuckAfter)
 	r.endStep()
@@ -112,7 +112,7 @@ func (r *replica) advance() {
 		return
 	}
 	r.redoSwitches()
-	if r.serveReads(); r.propose() {
+	if r.reads.serve(r); r.propose() {
 		r.forward()
 	}
 	if ended, logNear := r.log.DraftEnded(); ended {

@@ -61,8 +61,8 @@ func TestASaveDoesNotWaitBehindItsPartitionsTrades(t *testing.T) {
 	a.stepByHand()
 	save := store.Call{Request: blindPut("realm", 64<<10), Deadline: time.Hour}
 	l := lineup{arrived: append(slices.Repeat([]store.Call{{Request: blindPut("realm", 200), Deadline: time.Hour}}, 2000), save)}
-	a.all()[0].postpone(&l)
-	batch := a.all()[0].next(&l, 2)
+	l.postpone(a.all()[0])
+	batch := l.next(a.all()[0], 2)
 	if len(batch) != 2 || len(batch[1].Request) != len(save.Request) {
 		t.Fatalf("the save is not the second of %d calls", len(batch))
 	}

@@ -88,7 +88,7 @@ func (r *replica) propose() bool {
 	defer r.set.endAppend(largestAppend)
 	_, bytes := r.chain.Uncommitted()
 	shortage, window := r.headLimits()
-	if bytes-r.chain.Oversize(window) >= window || max(w.answerBytes, r.store.OverlaySize()/overlayShares) >= r.set.share() || r.stuckWithoutRoom() {
+	if bytes-r.chain.Oversize(window) >= window || max(w.answerBytes, r.store.OverlaySize()/overlayShares) >= r.set.share() || r.leases.stuckWithoutRoom(r) {
 		return false
 	}
 	w.openAt = r.now
@@ -97,7 +97,7 @@ func (r *replica) propose() bool {
 		return true
 	}
 	r.takeWrites(anySize)
-	calls := r.next(&w.ready, math.MaxInt)
+	calls := w.ready.next(r, math.MaxInt)
 	if len(calls) == 0 && !w.ticked && !r.store.Sweeping() && !r.crossing() {
 		r.earnForBulk(0)
 		w.ready.buffers.Release()
@@ -116,8 +116,8 @@ func (r *replica) propose() bool {
 	p := proposal{answers: w.executed, letters: entry.Mail.Committed, moves: entry.Letters}
 	w.executed = front.Answers{}
 	r.earnForBulk(used)
-	r.ran(&w.ready, used)
-	r.postpone(&w.ready)
+	w.ready.ran(r, used)
+	w.ready.postpone(r)
 	if entry.Made() {
 		r.logProposal(entry, p)
 		r.leases.endEntry(entry.Seq)
@@ -205,7 +205,7 @@ func leastBatch(inFlight int) int {
 // takeWrites moves writes from the queues to the lineup.
 func (r *replica) takeWrites(bulkToo bool) {
 	w, l := &r.writes, &r.writes.ready
-	most, had := r.intake(l), len(l.arrived)
+	most, had := l.intake(r), len(l.arrived)
 	if most == 0 {
 		return
 	}
@@ -223,10 +223,10 @@ func (r *replica) takeWrites(bulkToo bool) {
 		r.set.smallWrites.Add(int64(len(l.arrived) - had))
 	}
 	if bulkToo {
-		r.takeBulk()
+		w.bulk.take(r)
 	}
 	if r.meter.count(&r.meter.writes, l.arrived[had:]); most > r.set.batch() {
-		r.postpone(l)
+		l.postpone(r)
 	}
 }
 
@@ -286,5 +286,5 @@ func (r *replica) stepDown() {
 	l := &w.ready
 	l.arrived = r.takeCalls(l.arrived, &l.buffers, &w.queue, 1, math.MaxInt)
 	l.arrived = r.takeCalls(l.arrived, &l.buffers, &w.bulk.queue, 1, math.MaxInt)
-	r.dismissAll(l, front.WrongNode)
+	l.dismissAll(r, front.WrongNode)
 }
