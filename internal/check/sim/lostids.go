@@ -98,6 +98,10 @@ func (d *database) checkNotTraced(x *execution, r *wire.Request) {
 // followEnd follows the record that ends a check, and reports whether it is one.
 func (d *database) followEnd(x *execution, rec record.Record) bool {
 	calls, is := d.ends[rec]
+	if is {
+		// It stands for the marks that were lost.
+		d.latestFence = max(d.latestFence, d.latestClock()+int64(ids.MostAhead))
+	}
 	for _, call := range calls {
 		if x.after.lastUse(requestIDIn(call)) == nil {
 			x.after.traced = append(slices.Clip(x.after.traced), call)
