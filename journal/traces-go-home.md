@@ -31,10 +31,27 @@ The price is that updates, resolves and commits over several partitions wait in 
 - **Level 2 has no record for the end.** Waiting for `catena upgrade` would stop those calls in every shard that ever had a loss. The adoption needs only level 2, so each head checks for itself and remembers that in memory. `Carried.Lost` stays for that: replicas of 0.7.0 apply it, and it makes the target of a move check too.
 - **A missing trace is ambiguous.** The part is from level 1, or its ID has ended. A trace without an end would bar a daily reward for good. No trace ends within an hour, so only a younger part gets one.
 
+## A check must know its gaps
+
+The first version took a shard's parts for all that its guests had applied. A model tester, and about one seed in 400 of the simulator, showed otherwise. Parts stay in the source when a guest moves, and an import has none. So after a reshard and a loss, the very same update paid a second guest, which the clock of 0.7.0 had stopped.
+
+| Option | Result |
+|---|---|
+| Read the guests' traces in place of parts | A trace has only a hash of its home and name. |
+| Move the parts with the rows | Does nothing for imports, copies, or parts that were dropped. |
+| The lost shard notices that a range has left it | Misses a range that came and went, and a source that was lost earlier. Only `half-applied` goes by this, since a plain move must not fail it. |
+| **Each shard notes when rows last came** | Chosen. A missing part is older than some arrival, so no gap is missed. |
+
+Behind a gap the shard is *unsure*, and the rule of 0.7.0 applies beside the traces. The price is a needless gap where the source still has the parts. A shard that loses everything in a cluster that has ever moved a range always has one. Level 2 cannot note arrivals, so it is always unsure, and therefore need not wait for guests that run 0.7.0.
+
+## A mark must not claim too much
+
+A mark's `From` tells a guest that the home knows what became of all earlier calls. A thaw, a refill and an import ended an old use at the present time, and so lifted the trace of a later, lost one. `Gone` still moves to the present, but `From` stays at the deadline. A copy fences each ID as an erasure does, so it brings only the mark of a use that a trace shows to be over. And a refusal that a loss has brought back now yields to a trace.
+
 ## What stays
 
-Parts that a guest has lost or dropped cannot be learnt of, and the node logs that gap. A standby or a restore from between the recovery and the check lacks the traces, and has no parts to read. In both cases the guests' own traces still stop a repeat with the same guests.
+Behind a gap, a call that is undated, new, or from a fast clock can run with other guests. The time of a loss is not in the feed. So a standby, or a restore from an archive, lacks it until the next full backup, and lacks the traces too if its time is before the check's end. To treat every forced recovery as a gap in the archive would cure that, and would cost the standby even when nothing was lost. The guests' own traces always stop a repeat with the same guests.
 
 ## Checks
 
-The simulator runs the job's calls through its heads and faults. Once a check has ended, a call that a guest had applied must get no other outcome. A call may wait only after a loss, and is too old for a trace only if a commit under its ID was decided. The excuses for calls from before a loss are gone.
+The simulator runs the job's calls through its heads and faults. Once a check has ended, a call that a guest had applied must get no other outcome. A call may wait only after a loss, and is too old for a trace only if a commit under its ID was decided. Behind a gap, that holds for the calls that began before the loss, and only those may be turned away for it.

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/knownbug"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/feed"
 	"example.com/catena/internal/storage/store/ids"
@@ -72,4 +74,27 @@ func TestAnImportedLossStopsTheCallsOfItsLastHour(t *testing.T) {
 	if status := b.update("runner-up"); status != wire.TooOld {
 		t.Errorf("a call from before the loss got the status %d", status)
 	}
+}
+
+func TestAReplayThatEndsBeforeACheckCancelsNoCallThatAGuestHasApplied(t *testing.T) {
+	b, older, standby := newBranches(t), newOffice(t), newOffice(t)
+	older.commitRecords(&record.SetFeed{Settings: hourOfFeed})
+	place := changes.Place{HashRange: cluster.AllHashes, Version: older.applied.Version}
+	standby.commitRecords(&record.BeginRestore{Backup: "b", Version: 1 << 50})
+	b.pays(wire.Applied, "the call", 0)
+
+	b.home = older
+	b.wait(time.Second)
+	b.tellOfLoss()
+	page := must(older.ReadFeed(new(feed.Reader), &changes.Question{Raw: true}, place, feed.Budget{Bytes: 1 << 20}))
+	end := record.ReplayPoint{Count: 1}
+	step := must(record.DecodeStep(record.EncodeStep(&record.Replay{Backup: "b", Next: end, Records: page.Records}, older.clock.Wall)))
+	standby.commitRecords(step, &record.FinishReplay{Backup: "b", At: end})
+	resolve := commitAt(startClock.Wall, 1)
+	resolve.Kind, resolve.Ops, resolve.Name = wire.KindResolve, nil, []byte("order")
+	var wrong error
+	if got := standby.outcome(resolve); got.Status != wire.TooOld {
+		wrong = fmt.Errorf("the resolve got %+v", got)
+	}
+	knownbug.Shows(t, "an archive does not tell of a forced recovery that has lost no archived write", wrong)
 }
