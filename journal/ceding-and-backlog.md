@@ -21,7 +21,7 @@ The switch names the count that the inquiry saw before it read the feed. So it t
 - **An archiver cedes its cluster,** and a service restarts that command without end. So a take-back must be remembered.
 - **`thaw` looks at all shards first,** but for two seconds only, and goes by the status for the silent ones. Waiting for all would let one dead chain keep the rest frozen.
 
-**A wrong guess:** the plan was to delete the receipt, and to record the proof in the closing entry, since a fence does not decay. We wrote that, and took it out again. The closing entry comes before the standby opens. If the promotion is given up there, and the old cluster is taken back, takes writes and later dies, a new `promote` would find the old proof and report no loss. So the receipt stays, and is written only once the standby is open.
+**A wrong guess:** the plan was to delete the receipt, and to record the proof in the closing entry, since a fence does not decay. We wrote that, and took it out again. The closing entry comes before the standby opens. If the promotion is given up there, and the old cluster is taken back, takes writes and later dies, a new `promote` would find the old proof and report no loss. So the receipt stayed, written only once the standby was open. A second model tester then sold a sword twice by it: an open standby was given up, the old cluster was taken back and written to, and a new `promote` succeeded on the old receipt. Any stored proof decays in that way. The receipt is gone, every repeat proves anew, and one after `retire` needs `--accept-loss`.
 
 No program can stop a returning cluster before its archiver runs.
 
@@ -56,7 +56,7 @@ With a finite disk, either writes or the backlog must give way. A refused write 
 - **The way out is `feed --release ID`.** A short `--keep` would take the history of every consumer and of the other archives with it, so it is refused while it would drop a backlog. A change of settings forgets the slots that have lapsed, or the return to a long `--keep` would bring an abandoned archive back.
 - **The command enforces the limit of four,** and the shards store whatever they are told. A shard that ignored a fifth would leave that archive unprotected without a word.
 - **A release replaces what the head has heard and not yet logged.** Otherwise the last word of a command that had just stopped could undo it.
-- **An archive without a name has a slot like any other.** At first it was only the latest time of all archives, so a new archive erased it. Its owner must take it over once it names itself, or it would pin the feed for all of `--keep`. So a new archive asks for a slot before its first entry, and one that a shard first hears of otherwise is taken for the owner, if it has come as far.
+- **An archive without a name has a slot like any other.** At first it was only the latest time of all archives, so a new archive erased it. The second design let the first archive that a shard heard of take it over. A released archive, or the first of two that had stopped together, then erased the other's backlog. Nothing says whose the slot is, so now only its age or `feed --release unnamed` ends it. That costs an upgrade step.
 - **The old alert took the newest time of any archive,** so it could not see the slower of two. The heads now report a backlog to the service.
 
 ## Two leads

@@ -88,48 +88,23 @@ func (c *Cluster) ReleaseArchive(ctx context.Context, archive changes.ArchiveID)
 		return false, fmt.Errorf("%w\nUntil then, `catena feed --keep 1s` gives up what all archives lack", err)
 	}
 	var found atomic.Bool
-	err := c.setSlots(ctx, func(before []changes.Slot) *changes.Slot {
-		if slices.ContainsFunc(before, func(s changes.Slot) bool { return s.Archive == archive }) {
-			found.Store(true)
-		}
-		return &changes.Slot{Archive: archive}
-	})
-	return found.Load(), err
-}
-
-// AdmitArchive gives a new archive a slot beside that of one without a name. A shard would otherwise take the two for the same.
-func (c *Cluster) AdmitArchive(ctx context.Context, archive changes.ArchiveID) error {
-	if c.Newest().Level < release.Level3 {
-		return nil
-	}
-	return c.setSlots(ctx, func(before []changes.Slot) *changes.Slot {
-		if i := slices.IndexFunc(before, func(s changes.Slot) bool { return s.Archive == "" }); i >= 0 {
-			return &changes.Slot{Archive: archive, Time: before[i].Time}
-		}
-		return nil
-	})
-}
-
-// setSlots has each shard take the slot that is chosen by those which it has, if there is one.
-func (c *Cluster) setSlots(ctx context.Context, choose func(before []changes.Slot) *changes.Slot) error {
-	return c.UntilAllKnown(func() (int, error) {
+	err := c.UntilAllKnown(func() (int, error) {
 		named := make([]int, c.Shards)
 		err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
 			var before changes.Reach
 			if err := c.PostAt(ctx, client, changes.SettingsPath, shard, nil, &before); err != nil {
 				return err
-			}
-			slot := choose(before.Archives)
-			if slot == nil {
-				return nil
+			} else if slices.ContainsFunc(before.Archives, func(s changes.Slot) bool { return s.Archive == archive }) {
+				found.Store(true)
 			}
 			var after protocol.RestoreAnswer
-			err := c.Post(ctx, client, shard, record.EncodeStep(&record.SetSlot{Slot: *slot}, time.Now()), &after)
+			err := c.Post(ctx, client, shard, record.EncodeStep(&record.SetSlot{Slot: changes.Slot{Archive: archive}}, time.Now()), &after)
 			named[shard] = after.Shards
 			return err
 		})
 		return slices.Max(named), err
 	})
+	return found.Load(), err
 }
 
 // checkSpares fails if new settings would drop what an archive lacks. Below level 3 there is no release, so a shorter Keep stands for one.

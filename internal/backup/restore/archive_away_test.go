@@ -102,5 +102,11 @@ func TestAnArchiveFromLevel2KeepsItsPlaceBesideANewOne(t *testing.T) {
 	s.run("feed", "--keep", "30m")
 
 	s.spawn("backup", "--follow", elder)
-	eventually(t, "the archive has its place under its name", func() bool { return timeOf(restore.IDOfArchive(t, elder)) != 0 && timeOf("") == 0 })
+	eventually(t, "the archive has a place under its name", func() bool { return timeOf(restore.IDOfArchive(t, elder)) != 0 })
+	if timeOf("") == 0 {
+		t.Error("it has taken the place that any other archive from before may need")
+	}
+	if s.run("feed", "--release", "unnamed"); timeOf("") != 0 {
+		t.Error("that place outlasts its release")
+	}
 }

@@ -105,6 +105,22 @@ func TestTheArchiverOfAClusterThatReturnsHasItCede(t *testing.T) {
 	old.run("retire", old.client.ClusterID())
 }
 
+func TestOneTakeBackCoversARepeatedPromotion(t *testing.T) {
+	testcluster.Parallel(t)
+	old, dir, archiver := archived(t, 1)
+	s := newSite(t)
+	s.follow(dir)
+	archiver.Signal(syscall.SIGSTOP)
+	old.KillAll()
+	s.run("promote", dir, "--accept-loss")
+	s.run("promote", dir, "--accept-loss")
+	old.restart(t)
+	archiver.Signal(syscall.SIGCONT)
+	archiver.endsWith("has ceded its place")
+	old.run("thaw", "--take-back")
+	old.spawn("backup", "--follow", dir).endsWith("has been taken back")
+}
+
 func TestAStandbyCedesToALaterOne(t *testing.T) {
 	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 1)

@@ -54,7 +54,7 @@ func (r *replay) closeArchive(ctx context.Context, to aim) (proved int64, _ erro
 		}
 		var promotion cluster.Promotion
 		if err == nil {
-			proved, promotion, err = r.proveEnd(ctx, last, to.base, false)
+			proved, promotion, err = r.proveEnd(ctx, last, to.base)
 		}
 		if err == nil && promotion != last.Promotion {
 			end := last.Next()
@@ -77,15 +77,12 @@ func (r *replay) closeArchive(ctx context.Context, to aim) (proved int64, _ erro
 }
 
 // proveEnd has the rivals cede only once nothing else stands in the promotion's way.
-// An earlier proof makes up for their silence, never for writes that they show.
-func (r *replay) proveEnd(ctx context.Context, last *format.Entry, base uint64, provedBefore bool) (proved int64, _ cluster.Promotion, _ error) {
+// No earlier proof counts, since the old cluster may have been taken back and written to.
+func (r *replay) proveEnd(ctx context.Context, last *format.Entry, base uint64) (proved int64, _ cluster.Promotion, _ error) {
 	var q inquiry
 	defer q.close()
 	if err := r.inquire(ctx, &q, last, base); err != nil {
 		return 0, "", err
-	}
-	if provedBefore && !slices.ContainsFunc(q.doubts, func(doubt error) bool { return errors.Is(doubt, errLeftBehind) }) {
-		q.doubts = nil
 	}
 	before, ending := r.furthest(), r.highestPhase() == record.Ending || r.count(record.Restored) > 0
 	if ending && before < last.Through {
@@ -102,7 +99,7 @@ func (r *replay) proveEnd(ctx context.Context, last *format.Entry, base uint64, 
 	promotion := q.promotionOf(r.ID)
 	for _, other := range q.rivals {
 		if err := other.cede(ctx, promotion, r.Progress); errors.Is(err, errCededMeanwhile) {
-			return r.proveEnd(ctx, last, base, provedBefore)
+			return r.proveEnd(ctx, last, base)
 		} else if err != nil {
 			return 0, "", err
 		}

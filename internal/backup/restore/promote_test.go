@@ -158,7 +158,7 @@ func TestAHalfOpenStandbyNeedsProofOrTheOperatorsWord(t *testing.T) {
 	s.refuses("is retired", "promote", dir)
 }
 
-func TestAPromotionWithProofCanBeRepeatedAfterRetire(t *testing.T) {
+func TestARepeatedPromotionNeedsItsProofAnew(t *testing.T) {
 	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 1)
 	s := newSite(t)
@@ -172,5 +172,6 @@ func TestAPromotionWithProofCanBeRepeatedAfterRetire(t *testing.T) {
 	s.refuses("takes writes, as in its shard", "promote", dir)
 	old.run("freeze")
 	old.run("retire", old.client.ClusterID())
-	s.run("promote", dir)
+	s.refuses("is retired", "promote", dir)
+	s.run("promote", dir, "--accept-loss")
 }

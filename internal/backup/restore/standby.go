@@ -147,17 +147,14 @@ func (r *replay) vouchForOpen(ctx context.Context, to aim) error {
 		return r.allow(r.furthest(), errWithoutArchive)
 	}
 	r.base = format.Base{Number: to.base}
-	proved, err := r.proveAgain(ctx, to)
-	if err == nil && proved > 0 {
-		r.leaveReceipt(ctx)
-	}
+	_, err := r.closeArchive(ctx, to)
 	return err
 }
 
 // proveHalfOpen lets the operator's word overrule every refusal, which would only leave the other shards closed.
 func (r *replay) proveHalfOpen(ctx context.Context, to aim) (proved int64, err error) {
 	fmt.Fprintf(r.Progress, "%d of the standby's %d shards are open already\n", r.count(record.Restored), len(r.origins))
-	if proved, err = r.proveAgain(ctx, to); err == nil || errors.Is(err, errUnproved) || ctx.Err() != nil {
+	if proved, err = r.closeArchive(ctx, to); err == nil || errors.Is(err, errUnproved) || ctx.Err() != nil {
 		return proved, err
 	}
 	return 0, r.allow(r.furthest(), err)
@@ -200,12 +197,8 @@ func (r *replay) promoteAtEnd(ctx context.Context, to aim) error {
 		if err := r.allow(r.furthest(), errEndsShort); err != nil {
 			return err
 		}
-		proved = 0
 	}
-	if err = r.promote(ctx); err == nil && proved > 0 {
-		r.leaveReceipt(ctx)
-	}
-	return err
+	return r.promote(ctx)
 }
 
 func (r *replay) promoteAsItIs(ctx context.Context, to aim) error {

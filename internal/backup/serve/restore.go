@@ -125,9 +125,6 @@ func auditName(step record.Record) string {
 	case *record.LoadRows, *record.Redecide:
 		return "restore"
 	case *record.SetSlot:
-		if step.Time != 0 {
-			return "admit-archive"
-		}
 		return "release-archive"
 	case *record.StopReplay:
 		return "promote"

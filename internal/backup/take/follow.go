@@ -112,10 +112,6 @@ func (f *follower) open(ctx context.Context, o format.Options) (err error) {
 	} else if last.Number > 0 && len(last.Places) == 0 {
 		f.harmed.Store(time.Now().UnixMilli())
 		fmt.Fprintf(o.Progress, "the archive has a gap until its next full backup, because %s is lost or damaged\n", target.Path(o.Target, format.EntryFile(last.Number)))
-	} else if last.Number == 0 {
-		if err := f.AdmitArchive(ctx, changes.ArchiveID(f.ArchiveInfo.ID)); err != nil {
-			return err
-		}
 	}
 	f.last.Store(last)
 	return f.CheckOpen(last)

@@ -39,7 +39,7 @@ func (f *follower) wave(ctx context.Context, e *format.Entry) error {
 	}
 	for err = f.Add(ctx, e); err != nil; err = f.Add(ctx, e) {
 		if errors.Is(err, format.ErrEntryTaken) {
-			return f.overtaken(ctx, e.Number)
+			return f.overtaken(ctx)
 		} else if retry.IsFinal(err) || ctx.Err() != nil {
 			return err
 		}
@@ -62,9 +62,9 @@ func (f *follower) wave(ctx context.Context, e *format.Entry) error {
 	return nil
 }
 
-// overtaken says who has created an entry first.
-func (f *follower) overtaken(ctx context.Context, number uint64) error {
-	if theirs, err := f.Entry(ctx, number); err == nil && len(theirs.Heirs) > 0 {
+// overtaken says who has created an entry first. Of several promotions it goes by the last, as a new start does.
+func (f *follower) overtaken(ctx context.Context) error {
+	if theirs, err := f.LastEntry(ctx); err == nil && len(theirs.Heirs) > 0 {
 		return f.CheckOpen(theirs)
 	}
 	return fmt.Errorf("%w %v", format.ErrEntryTaken, f.Target)

@@ -34,12 +34,8 @@ func (x *callExecution) tendArchived(heard []changes.Slot) {
 		slot.Time = min(slot.Time, int64(now))
 		if x.header.Level < release.Level3 {
 			news.Time = max(news.Time, slot.Time)
-		} else if had := state.TimeOf(slot.Archive); slot.Time > had {
+		} else if slot.Time > state.TimeOf(slot.Archive) {
 			slots = append(slots, slot)
-			// A new archive's command asks for its slot, so one that is first heard of is from before level 3. It takes its own place over.
-			if unnamed := state.TimeOf(""); had == 0 && unnamed != 0 && slot.Time >= unnamed {
-				slots = append(slots, changes.Slot{})
-			}
 		}
 	}
 	if state.Archived != 0 && !x.now.Stamp.IsZero() && now > record.ClockAt(x.now.Stamp)+leastLeap {
