@@ -25,6 +25,7 @@ func TestAnAppliedOutcomeThatComesWithItsKeysReplacesOnlyARefusal(t *testing.T) 
 		t.Fatal("it has paid more than it had")
 	}
 	old.run("export", file)
+	namesOther := map[string]string{"restore": `"other" has another outcome`, "import": "; 1 more had another outcome"}
 	for _, bring := range [][]string{{"restore", old.backup(), "--partition", "p", "--as", "p"}, {"import", file}} {
 		s := start(t, alone)
 		for id, gold := range map[*catena.ID]int64{&order: 30, &expiring: 30, &tooDear: 1000} {
@@ -48,6 +49,12 @@ func TestAnAppliedOutcomeThatComesWithItsKeysReplacesOnlyARefusal(t *testing.T) 
 		}
 		if !s.commit(catena.NewTxn("p").WithID(other).Delete("gold")).Replay || s.gold("p") != 39 {
 			t.Errorf("after %s, the ID that both have applied has run again, or the gold is %d for 39", bring[0], s.gold("p"))
+		}
+		// A second time it finds the other named IDs too, with the same outcomes.
+		s.commit(catena.NewTxn("p").Delete("gold"))
+		notes = s.spawn(bring...).succeeds(namesOther[bring[0]])
+		if strings.Count(notes, "another outcome") != 1 || strings.Contains(notes, "now replays") {
+			t.Errorf("a second %s names other IDs too: %s", bring[0], notes)
 		}
 	}
 }

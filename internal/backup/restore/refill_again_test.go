@@ -100,6 +100,29 @@ func TestTwoRefillsSplitNoCommitWhoseHomeHasMoved(t *testing.T) {
 	checkExport(t, s.run("export", "--no-ids"), true)
 }
 
+func TestARefillKeepsAPartWhoseHomeIsLeftWithoutAShard(t *testing.T) {
+	testcluster.Parallel(t)
+	restoreArgs, guest := amidToll(t, 3, func(home, _ cluster.ShardID) bool { return home == 2 })
+	s := start(t, launch.Settings{Nodes: 3, Replicas: 1, Shards: 3, AwaitRestore: true})
+	s.run(restoreArgs...)
+	s.awaitSettled()
+	want := s.export("--partition", "tolls", "--no-ids")
+	// The home moves to the other shard that stays, which then goes back to before that.
+	goBack := s.snapshot(1 - guest)
+	s.run("reshard", "2")
+	goBack()
+	eventually(t, "no range is in doubt", func() bool {
+		return !slices.ContainsFunc(must(s.Status(t.Context())).Shards, func(s admin.Shard) bool { return s.Moving })
+	})
+	s.loseShard(guest)
+	s.refuses("are not restored", restoreArgs...)
+	s.run("open-lost-ranges")
+	s.awaitSettled()
+	if got := s.export("--partition", "tolls", "--no-ids"); got != want {
+		t.Errorf("the guest has\n%sand had\n%s", got, want)
+	}
+}
+
 func TestTheCopyThatARefillAdvisesBringsTheIDs(t *testing.T) {
 	testcluster.Parallel(t)
 	old, moved := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}), testcluster.PartitionsByShard("realm-", 3)[2]

@@ -35,10 +35,15 @@ func streamEnds(t *testing.T) map[string]net.Conn {
 
 func wantSharesFairly(t *testing.T, end string, conn net.Conn) {
 	t.Helper()
-	var chosen string
-	control(conn, func(fd int) { chosen, _ = unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION) })
-	if chosen != "cubic" && chosen != "reno" {
-		t.Errorf("the %s end has %q", end, chosen)
+	chosen, want := "", "cubic"
+	control(conn, func(fd int) {
+		chosen, _ = unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		if unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, want) != nil {
+			want = "reno"
+		}
+	})
+	if chosen != want {
+		t.Errorf("the %s end has %q, not %q", end, chosen, want)
 	}
 }
 

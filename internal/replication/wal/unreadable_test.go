@@ -34,8 +34,8 @@ func TestAnUnreadableLastValueIsATornEndOnlyOnceItIsRead(t *testing.T) {
 	h.syncRecords()
 	fs := h.withBadValue()
 	l, _ := openDrafting(t, fs)
-	if _, unread := l.Unread(); !unread {
-		t.Error("the log vouches for its end")
+	if _, unread := l.Unread(); !unread || l.Damaged() {
+		t.Errorf("the log vouches for its end, or is damaged (%v)", l.Damaged())
 	}
 	must(t, l.Close())
 	requireHeld(t, fs.FS, 1)

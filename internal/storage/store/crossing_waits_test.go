@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 )
@@ -91,18 +92,38 @@ func TestCallsThatWaitForAGuestThatIsDownKeepNoOtherKeyInTurn(t *testing.T) {
 
 func TestLargeHoldsOfAHomeThatIsDownLeaveRoomForOthers(t *testing.T) {
 	large := make([]byte, wire.MaxPart-100)
-	o := newOffice(t)
-	o.lose = to("down")
-	for i := range 10 {
-		o.begin("down", in("p", put(fmt.Sprint(i), large)))
+	for name, op := range map[string]func(string) wire.Op{
+		"reads":  func(string) wire.Op { return get("world") },
+		"writes": func(key string) wire.Op { return put(key, large) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOffice(t)
+			o.begin("p", put("world", large))
+			o.lose = to("down")
+			for i := range 10 {
+				o.begin("down", in("p", op(fmt.Sprint(i))))
+			}
+			o.pass(1500 * time.Millisecond)
+			tag := o.begin("home", in("p", put("save", make([]byte, 100<<10))))
+			o.carryAll()
+			o.want(tag, wire.Applied, 0)
+
+			// The reads take turns at the memory for their votes, so some stay parked while others' letters travel.
+			o.lose, o.leavesParked = nil, true
+			for o.pass(time.Second); len(o.replies) < int(o.tags); o.pass(cluster.Tick) {
+				var calls []Call
+				o.until(func() bool {
+					calls = o.Warmed()
+					parked, _ := o.Parked()
+					return len(calls) > 0 || parked == 0 || o.Crossing()
+				})
+				if o.work(calls, nil); o.clock.Mono > time.Minute {
+					t.Fatalf("only %d of %d calls have ended", len(o.replies), o.tags)
+				}
+			}
+			o.wantNothingPending()
+		})
 	}
-	o.pass(1500 * time.Millisecond)
-	tag := o.begin("home", in("p", put("save", make([]byte, 100<<10))))
-	o.carryAll()
-	o.want(tag, wire.Applied, 0)
-	o.lose = nil
-	o.pass(time.Second)
-	o.wantNothingPending()
 }
 
 func TestTheLosersOfARaceForAGuestsKeyFailTogether(t *testing.T) {
