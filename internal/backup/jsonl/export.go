@@ -24,7 +24,7 @@ import (
 type ExportOptions struct {
 	// Partition, if not empty, is the only one.
 	Partition string
-	// IDs adds the named request IDs, what those that have gone leave behind, and stand-ins for the expiring ones.
+	// IDs adds the named request IDs, what those that have gone leave behind, and markers for the expiring ones.
 	IDs bool
 	// Bookended is for an output that others may read although it is not complete.
 	Bookended bool
@@ -53,7 +53,7 @@ func Export(ctx context.Context, c *control.Cluster, out io.Writer, o ExportOpti
 	})()
 	lines := &lineWriter{out: out, bookended: o.Bookended, window: c.Settings.IDWindow}
 	flush := func(err error) error {
-		keys.Store(lines.lines - lines.idMarks)
+		keys.Store(lines.lines - lines.idRemnants)
 		return lines.flush(err)
 	}
 	for i, part := range cut.Parts {
@@ -72,7 +72,7 @@ func Export(ctx context.Context, c *control.Cluster, out io.Writer, o ExportOpti
 				case r.Kind == record.ExpiringIDRow:
 					lines.addID(r)
 				// A tombstone only speaks of an expiring ID's verdict, which stays behind.
-				case r.Kind == record.NamedIDRow && (!record.IsTombstone(&r.Value) || record.IsStandIn(&r.Value)):
+				case r.Kind == record.NamedIDRow && (!record.IsTombstone(&r.Value) || record.IsMarker(&r.Value)):
 					return lines.add(r)
 				}
 				return nil
@@ -129,11 +129,11 @@ func cutFor(ctx context.Context, c *control.Cluster, partition string) (*control
 
 // lineWriter keeps the end of its newest line back, since it does not know yet whether that is the last.
 type lineWriter struct {
-	out       io.Writer
-	bookended bool
-	lines     int64
-	idMarks   int64
-	pending   []byte
+	out        io.Writer
+	bookended  bool
+	lines      int64
+	idRemnants int64
+	pending    []byte
 	// edge is the oldest time of an expiring ID that the shard remembers, and window is for how long it does.
 	edge   ids.Millis
 	window time.Duration
@@ -160,20 +160,20 @@ func (w *lineWriter) enter(partition []byte) {
 		w.addLine(record.LossRow(partition, w.lost))
 	}
 	if w.edge > ids.Millis(wire.MinDeadline) {
-		w.addStandIn(partition, record.StandInBefore(partition, w.edge, w.window))
+		w.addMarker(partition, record.MarkerBefore(partition, w.edge, w.window))
 	}
 }
 
 // addID enters no partition, since expiring IDs come in the order of their times.
 func (w *lineWriter) addID(r *record.Row) {
 	if r.Kind == record.ExpiringIDRow {
-		w.addStandIn(r.Partition, record.StandIn(r.Partition, r.Name, r.Value.Bytes, w.window))
+		w.addMarker(r.Partition, record.Marker(r.Partition, r.Name, r.Value.Bytes, w.window))
 	} else {
 		w.addLine(r)
 	}
 }
 
-func (w *lineWriter) addStandIn(partition []byte, row txn.Write) {
+func (w *lineWriter) addMarker(partition []byte, row txn.Write) {
 	w.addLine(&record.Row{Kind: record.NamedIDRow, Partition: partition, Name: row.Key, Value: row.Value})
 }
 
@@ -183,7 +183,7 @@ func (w *lineWriter) addLine(r *record.Row) {
 	}
 	w.pending = appendFields(w.pending, r)
 	if w.lines++; r.Kind == record.NamedIDRow && r.IsFence() {
-		w.idMarks++
+		w.idRemnants++
 	}
 }
 

@@ -111,7 +111,7 @@ func (m *importer) adoptIDs() error {
 		overruled = append(overruled, fmt.Sprintf("the ID %q of partition %q", name, partition))
 	}
 	stop := progress.Show(m.Progress, func() string {
-		return fmt.Sprintf("imported %d of %d IDs and marks", editor.Done.Load()+editor.Marks.Load(), m.ids)
+		return fmt.Sprintf("imported %d of %d IDs and remnants", editor.Done.Load()+editor.Remnants.Load(), m.ids)
 	})
 	err := editor.Finish(readRows(m.in, m.Into, func(r row) error {
 		if !r.isID() {

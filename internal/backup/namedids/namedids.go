@@ -28,8 +28,8 @@ type Editor struct {
 	ctx        context.Context
 	calls      *errgroup.Group
 	began      atomic.Bool
-	// Done counts the IDs that are as wanted, and Others those that were left since they have another outcome. Marks counts the fences, which are no IDs.
-	Done, Others, Marks atomic.Int64
+	// Done counts the IDs that are as wanted, and Others those that were left since they have another outcome. Remnants counts the fences, which are no IDs.
+	Done, Others, Remnants atomic.Int64
 	// Overruled, if it is set, is told of each ID whose refusal an applied outcome has replaced. It may be called from any goroutine.
 	Overruled func(partition string, name []byte)
 }
@@ -90,7 +90,7 @@ func (e *Editor) start(kind wire.Kind, id *record.Row, listedAt int64) error {
 	request := &wire.Request{Kind: kind, Partition: bytes.Clone(id.Partition), Name: bytes.Clone(id.Name), Began: listedAt, Verdict: &row}
 	done := &e.Done
 	if id.IsFence() {
-		done = &e.Marks
+		done = &e.Remnants
 	}
 	e.calls.Go(func() error {
 		outcome, err := e.dispatcher.Do(e.ctx, request)

@@ -77,7 +77,7 @@ func (f *idFate) change() (row wire.Value, changes bool) {
 
 // rewoundIDs works out the changes of a partition's IDs.
 type rewoundIDs struct {
-	// ofCopy says that the cluster may lack the marks and the expiring IDs too.
+	// ofCopy says that the cluster may lack the remnants and the expiring IDs too.
 	ofCopy bool
 	// then has the changes of named IDs up to the time, and later those after it.
 	then  stepSpool
@@ -90,7 +90,7 @@ type rewoundIDs struct {
 }
 
 func (r *rewoundIDs) takeEarlier(name []byte, row wire.Value) error {
-	if record.IsMark(&row) && !r.ofCopy {
+	if record.IsRemnant(&row) && !r.ofCopy {
 		return nil
 	}
 	return r.then.writeID(name, row)
@@ -104,7 +104,7 @@ func (r *rewoundIDs) takeExpiring(id, verdict []byte) error {
 }
 
 func (r *rewoundIDs) takeLater(name []byte, row wire.Value, at int64, byRestore bool) error {
-	if record.IsMark(&row) || record.IsStandIn(&row) {
+	if record.IsRemnant(&row) || record.IsMarker(&row) {
 		return nil
 	}
 	return r.later.add(row.Append(wire.AppendBool(binary.AppendVarint(wire.AppendBytes(nil, name), at), byRestore)))
@@ -184,8 +184,8 @@ func (r *rewoundIDs) planMissing(partition []byte, expired txn.Write, window tim
 	fences := map[string]wire.Value{}
 	if err == nil {
 		err = eachPresent(func(present *record.Row) {
-			if record.IsMark(&present.Value) {
-				fences[string(present.Name)] = record.MarkValue(record.MarkIn(&present.Value))
+			if record.IsRemnant(&present.Value) {
+				fences[string(present.Name)] = record.RemnantValue(record.RemnantIn(&present.Value))
 			} else if record.TraceIn(&present.Value) != (ids.Trace{}) {
 				fences[string(present.Name)] = wire.Value{Bytes: bytes.Clone(present.Value.Bytes)}
 			}
@@ -198,42 +198,42 @@ func (r *rewoundIDs) planMissing(partition []byte, expired txn.Write, window tim
 		})
 	}
 	endOvertaken(partition, missing, fences)
-	// The fence that each ID leaves turns away all calls so far, for good. The mark of its earlier use must not replace that.
-	for _, marks := range []bool{false, true} {
+	// The fence that each ID leaves turns away all calls so far, for good. The remnant of its earlier use must not replace that.
+	for _, remnants := range []bool{false, true} {
 		for name, row := range missing {
-			if err == nil && row.Kind != wire.Missing && record.IsMark(&row) == marks {
-				hasIDs, err = hasIDs || !marks && !record.IsStandIn(&row), r.steps.writeID([]byte(name), row)
-				delete(missing, string(record.MarkName([]byte(name))))
+			if err == nil && row.Kind != wire.Missing && record.IsRemnant(&row) == remnants {
+				hasIDs, err = hasIDs || !remnants && !record.IsMarker(&row), r.steps.writeID([]byte(name), row)
+				delete(missing, string(record.RemnantName([]byte(name))))
 			}
 		}
 	}
 	return hasIDs, err
 }
 
-// endOvertaken replaces an outcome with its mark if a trace shows a later use of the name, which the partition has lost.
-// The fence that goes with the outcome would lift that trace. fences has the present marks and traces.
+// endOvertaken replaces an outcome with its remnant if a trace shows a later use of the name, which the partition has lost.
+// The fence that goes with the outcome would lift that trace. fences has the present remnants and traces.
 func endOvertaken(partition []byte, missing, fences map[string]wire.Value) {
 	for name, row := range missing {
 		if row.Deadline == 0 || !record.IsApplied(row.Bytes) && record.StampIn(row.Bytes) == (ids.Stamp{}) {
 			continue
 		}
-		markName := string(record.MarkName([]byte(name)))
-		mark := record.MarkIn(new(missing[markName])).Join(record.MarkIn(new(fences[markName])))
+		remnantName := string(record.RemnantName([]byte(name)))
+		remnant := record.RemnantIn(new(missing[remnantName])).Join(record.RemnantIn(new(fences[remnantName])))
 		later := record.TraceIn(new(fences[string(record.HomeTraceName(partition, []byte(name)))])).Began
-		if later >= max(ids.Millis(row.Deadline), mark.From) {
-			missing[markName] = record.MarkValue(mark.Join(record.StampIn(row.Bytes).MarkAtEnd(later, later)))
+		if later >= max(ids.Millis(row.Deadline), remnant.From) {
+			missing[remnantName] = record.RemnantValue(remnant.Join(record.StampIn(row.Bytes).RemnantAtEnd(later, later)))
 			delete(missing, name)
 		}
 	}
 }
 
-// planStandIns leaves out those that have ended, or are over a window ahead, both by the source's time and by the command's.
+// planMarkers leaves out those that have ended, or are over a window ahead, both by the source's time and by the command's.
 // So neither clock can drop an ID alone.
-func (r *rewoundIDs) planStandIns(partition []byte, window time.Duration, then, now int64) error {
+func (r *rewoundIDs) planMarkers(partition []byte, window time.Duration, then, now int64) error {
 	return r.copied.each(func(copied []byte) error {
 		d := wire.NewDecoder(copied)
 		id := d.Bytes()
-		row := record.StandIn(partition, id, d.Rest(), window)
+		row := record.Marker(partition, id, d.Rest(), window)
 		if int64(row.Value.Deadline) < min(then, now) || int64(ids.TimeOf(id)) > max(then, now)+window.Milliseconds()+ids.MaxAhead.Milliseconds() {
 			return nil
 		}

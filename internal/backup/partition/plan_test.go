@@ -25,10 +25,10 @@ func TestAfterAGapARestoreRemovesAnUndoneIDOnceMore(t *testing.T) {
 
 func TestACopysTombstonesOutlastItsNewWindow(t *testing.T) {
 	realm, id := []byte("realm"), []byte{1, 0x90, 15: 0}
-	standIn := func(partition, id []byte, window time.Duration) txn.Write {
-		return record.StandIn(partition, id, nil, window)
+	marker := func(partition, id []byte, window time.Duration) txn.Write {
+		return record.Marker(partition, id, nil, window)
 	}
-	for _, row := range []func([]byte, []byte, time.Duration) txn.Write{record.Tombstone, standIn} {
+	for _, row := range []func([]byte, []byte, time.Duration) txn.Write{record.Tombstone, marker} {
 		ids, brought := rewoundIDs{ofCopy: true}, row(realm, id, time.Second)
 		succeed(t, ids.takeEarlier(brought.Key, brought.Value))
 		_, err := ids.planMissing(realm, txn.Write{}, 24*time.Hour, func(func(*record.Row)) error { return nil })
@@ -47,11 +47,11 @@ func TestACopysTombstonesOutlastItsNewWindow(t *testing.T) {
 	}
 }
 
-func TestACopyBringsOnlyTheMarkOfAUseThatALostOneHasFollowed(t *testing.T) {
+func TestACopyBringsOnlyTheRemnantOfAUseThatALostOneHasFollowed(t *testing.T) {
 	realm, name := []byte("realm"), []byte("daily")
 	const end = wire.MinDeadline + 1000
 	outcome := wire.Value{Kind: wire.Bytes, Bytes: record.AppendVerdict(nil, &wire.Request{Kind: wire.KindUpdate}, &wire.Outcome{Status: wire.Applied}), Deadline: end}
-	for began, want := range map[wire.Deadline][]byte{end - 1: name, end + 1: record.MarkName(name)} {
+	for began, want := range map[wire.Deadline][]byte{end - 1: name, end + 1: record.RemnantName(name)} {
 		ids := rewoundIDs{ofCopy: true}
 		succeed(t, ids.takeEarlier(name, outcome))
 		_, err := ids.planMissing(realm, txn.Write{}, time.Hour, func(visit func(*record.Row)) error {

@@ -100,20 +100,20 @@ func (r *replacement) checkLocked(ctx context.Context) error {
 }
 
 func (r *replacement) planCopiedIDs(ctx context.Context) (err error) {
-	// Marks that have gone rely on the source's earliest call. Writing any row among the IDs raises the shard's past that.
+	// Remnants that have gone rely on the source's earliest call. Writing any row among the IDs raises the shard's past that.
 	bare := record.BareEarliestCallRow(r.name, ids.Millis(r.taken.UnixMilli()))
 	if err := r.ids.takeEarlier(bare.Name, bare.Value); err != nil {
 		return err
 	}
-	if err := r.ids.planStandIns(r.name, r.Settings.IDWindow, max(r.taken.UnixMilli(), r.before), time.Now().UnixMilli()); err != nil {
+	if err := r.ids.planMarkers(r.name, r.Settings.IDWindow, max(r.taken.UnixMilli(), r.before), time.Now().UnixMilli()); err != nil {
 		return err
 	}
 	var expired txn.Write
 	if edge := r.sourceEdge(); edge > ids.Millis(wire.MinDeadline) {
-		expired = record.StandInBefore(r.name, edge, r.Settings.IDWindow)
+		expired = record.MarkerBefore(r.name, edge, r.Settings.IDWindow)
 	}
 	r.bringsIDs, err = r.ids.planMissing(r.name, expired, r.Settings.IDWindow, func(visit func(*record.Row)) error {
-		return r.scan(ctx, engine.Selection{OnlyNamed: true, Marks: true, Traces: true}, func(row *record.Row, _ []byte) error { visit(row); return nil })
+		return r.scan(ctx, engine.Selection{OnlyNamed: true, Remnants: true, Traces: true}, func(row *record.Row, _ []byte) error { visit(row); return nil })
 	})
 	// Clients may have acted on either outcome, so only the operator can settle these.
 	for _, name := range slices.Sorted(maps.Keys(r.ids.contradicted)) {

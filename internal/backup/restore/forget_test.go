@@ -79,7 +79,7 @@ func TestAnUndatedRetryFindsItsIDForgottenEvenAfterARestore(t *testing.T) {
 	}
 }
 
-func TestTheEarliestCallAndTheMarksGoWhereverAPartitionGoes(t *testing.T) {
+func TestTheEarliestCallAndTheRemnantsGoWhereverAPartitionGoes(t *testing.T) {
 	testcluster.Parallel(t)
 	small := launch.Settings{Nodes: 1, Replicas: 1, Shards: 2}
 	s, restored, imported, file := start(t, small), start(t, small), start(t, small), filepath.Join(t.TempDir(), "export")
@@ -93,7 +93,7 @@ func TestTheEarliestCallAndTheMarksGoWhereverAPartitionGoes(t *testing.T) {
 	s.run("export", file, "--partition", "realm")
 	imported.run("import", file, "--partition", "merged")
 	for realm, s := range map[string]*site{"realm": restored, "merged": imported} {
-		// The second stands for an ID whose mark has ended.
+		// The second stands for an ID whose remnant has ended.
 		for _, attempt := range []*catena.Txn{pay(realm, "order", began), pay(realm, "older", began.Add(-2*time.Hour))} {
 			if _, err := s.client.Commit(t.Context(), attempt); !errors.Is(err, catena.ErrTooOld) {
 				t.Errorf("a late attempt of %v in %s gives %v", attempt.ID(), realm, err)

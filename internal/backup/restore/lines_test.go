@@ -86,7 +86,7 @@ func (s *site) sortedExport() string {
 			ID        []byte `json:"id_bytes"`
 		}
 		check(s.t, json.Unmarshal([]byte(text), &line))
-		return bytes.Equal(line.ID, record.StandInBefore([]byte(line.Partition), 1, 0).Key)
+		return bytes.Equal(line.ID, record.MarkerBefore([]byte(line.Partition), 1, 0).Key)
 	}), "")
 }
 

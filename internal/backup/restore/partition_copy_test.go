@@ -41,7 +41,7 @@ func TestNoCopyIsGivenUpWithItsIDsLeftBehind(t *testing.T) {
 	}
 }
 
-func TestACopyUnderItsOwnNameBringsTheMarks(t *testing.T) {
+func TestACopyUnderItsOwnNameBringsTheRemnants(t *testing.T) {
 	testcluster.Parallel(t)
 	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
 	old, s := start(t, alone), start(t, alone)

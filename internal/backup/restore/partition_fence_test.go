@@ -10,7 +10,7 @@ import (
 	"example.com/catena/internal/cli/launch"
 )
 
-func TestACopiedMarkLeavesTheFenceOfItsCopiedID(t *testing.T) {
+func TestACopiedRemnantLeavesTheFenceOfItsCopiedID(t *testing.T) {
 	testcluster.Parallel(t)
 	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
 	old, s := start(t, alone), start(t, alone)

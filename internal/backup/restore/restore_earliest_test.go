@@ -11,7 +11,7 @@ import (
 	"example.com/catena/internal/cli/launch"
 )
 
-func TestABackupFromBelowLevel3StopsTheCallsWhoseMarksMayHaveGone(t *testing.T) {
+func TestABackupFromBelowLevel3StopsTheCallsWhoseRemnantsMayHaveGone(t *testing.T) {
 	testcluster.Parallel(t)
 	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
 	old, restored := startWith(t, testcluster.Options{Settings: alone, Prepare: atLevel(release.Level2)}), start(t, alone)

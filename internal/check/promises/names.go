@@ -67,7 +67,7 @@ func (w *worker) newName() *sharedName {
 	return s
 }
 
-// callUnder draws a call. Only the name's mark turns away the late attempts of one that is undated, or whose clock is ahead.
+// callUnder draws a call. Only the name's remnant turns away the late attempts of one that is undated, or whose clock is ahead.
 func (w *worker) callUnder(s *sharedName) *call {
 	c := w.commitOf(s.home, op{Kind: "put", Key: pick(w, bytesKeys), Value: w.value()})
 	if s.spans {
@@ -78,7 +78,7 @@ func (w *worker) callUnder(s *sharedName) *call {
 	if c.mayBeForgotten() && w.chance(50) {
 		c.Keep = 0
 	}
-	// A name with a mark takes no undated call.
+	// A name with a remnant takes no undated call.
 	if undated := w.chance(3) || len(s.calls) == 0 && w.chance(50); !undated {
 		clockError := pick(w, []time.Duration{0, 0, 0, 0, 0, 0, -900, -3000, 900, 3000, 50_000}) * time.Millisecond
 		c.Began = time.Now().Add(clockError).UnixMilli()

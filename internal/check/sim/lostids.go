@@ -46,8 +46,8 @@ func (d *database) checkLoss(x *execution, a *attempt, now *store.Now, got *wire
 		if !d.followGap(x, a, now) {
 			d.failf("%v is unsure of request %d of shard %d, and no gap in a check explains that", d.peer, a.id, d.shard.id)
 		}
-	case store.MayBeLost, store.HasStandIn:
-		// A stand-in also counts over a refusal.
+	case store.MayBeLost, store.HasMarker:
+		// A marker also counts over a refusal.
 		if !d.mayBeUnchecked || known && (len(r.Name) > 0 || x.after.verdict(a.id).outcome.Status == wire.Applied) || !d.wasDecided(r) {
 			d.failf("%v says that request %d of shard %d may be lost, and no guest has applied it", d.peer, a.id, d.shard.id)
 		}
@@ -99,7 +99,7 @@ func (d *database) checkNotTraced(x *execution, r *wire.Request) {
 func (d *database) followEnd(x *execution, rec record.Record) bool {
 	calls, is := d.ends[rec]
 	if is {
-		// It stands for the marks that were lost.
+		// It stands for the remnants that were lost.
 		d.latestFence = max(d.latestFence, d.latestClock()+int64(ids.MostAhead))
 	}
 	for _, call := range calls {

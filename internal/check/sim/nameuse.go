@@ -13,7 +13,7 @@ import (
 	"example.com/catena/internal/storage/store/record"
 )
 
-// The model remembers every use of a name for good, and knows nothing of marks. An ID goes only at its end or on an
+// The model remembers every use of a name for good, and knows nothing of remnants. An ID goes only at its end or on an
 // operator's word. No call from before that gets another outcome, and any later call whose clock is right does.
 
 // caller is all that tells one call with a name from another. Those that do not say when they began have the zero value.

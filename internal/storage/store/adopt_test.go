@@ -22,7 +22,7 @@ func (o *office) exported(t *testing.T) *office {
 	target, c := newOffice(t), o.Capture()
 	target.clock = o.clock
 	adopt := func(row *record.Row, _ engine.Cursor) error { target.adopts(row); return nil }
-	check(t, c.Scan(engine.Selection{KeysOnly: true, OnlyNamed: true, Named: true, Marks: true, Traces: true}, engine.Cursor{}, engine.Visitor{Record: adopt, Interrupt: func() {}}))
+	check(t, c.Scan(engine.Selection{KeysOnly: true, OnlyNamed: true, Named: true, Remnants: true, Traces: true}, engine.Cursor{}, engine.Visitor{Record: adopt, Interrupt: func() {}}))
 	check(t, c.Discard())
 	return target
 }
@@ -35,9 +35,9 @@ func TestAnExportHasTheTracesOfNamedIDs(t *testing.T) {
 	b.pays(wire.TooOld, "its second delivery", 0)
 }
 
-func TestAnExportHasStandIns(t *testing.T) {
+func TestAnExportHasMarkers(t *testing.T) {
 	o, copied := newOffice(t), commitAt(startClock.Wall, 1, add("gold", 1))
-	row := record.StandIn(copied.Partition, copied.Expiring[:], nil, time.Hour)
+	row := record.Marker(copied.Partition, copied.Expiring[:], nil, time.Hour)
 	o.commitRecords(&record.NamedID{Partition: copied.Partition, Name: row.Key, Verdict: row.Value})
 	o.exported(t).answersWith(wire.TooOld, "the retry of a copied ID", copied)
 }

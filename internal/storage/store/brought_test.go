@@ -32,7 +32,7 @@ var rowFields = map[reflect.Type][release.Highest + 1]string{
 func rowsOfLevel2() map[string]record.Row {
 	partition, id := []byte("p"), uuidAt(startClock.Wall, 1)
 	named := func(v wire.Value) record.Row {
-		return record.Row{Kind: record.NamedIDRow, Partition: partition, Name: record.MarkName(nil), Value: v}
+		return record.Row{Kind: record.NamedIDRow, Partition: partition, Name: record.RemnantName(nil), Value: v}
 	}
 	hold := func(encoded []byte) record.Row {
 		return record.Row{Kind: record.HoldRow, Partition: partition, Name: encoded[:len(cross.Name{})], Value: wire.Value{Kind: wire.Bytes, Bytes: encoded}}
@@ -45,9 +45,9 @@ func rowsOfLevel2() map[string]record.Row {
 		"Life":       hold(held.Append(nil)),
 		"a lock":     hold(cross.EncodeLock(partition, record.FirstLockVoucher, 0, record.Lock{}.Append(nil))),
 		"a trace":    named(record.NamedTrace(held.Life)),
-		"a mark":     named(record.MarkValue(ids.Erasure(record.ClockAt(startClock.Wall)))),
+		"a remnant":  named(record.RemnantValue(ids.Erasure(record.ClockAt(startClock.Wall)))),
 		"an undoing": named(record.Tombstone(partition, id[:], time.Hour).Value),
-		"a stand-in": named(record.StandIn(partition, id[:], nil, time.Hour).Value),
+		"a marker":   named(record.Marker(partition, id[:], nil, time.Hour).Value),
 	}
 }
 

@@ -67,7 +67,7 @@ type request struct {
 	guards, allGuards int
 	// These are set once its named ID is found to have no row, or to be due.
 	keptUntil wire.Deadline
-	mark      ids.Mark
+	remnant   ids.Remnant
 }
 
 // id returns the space and the bytes of a write's ID.

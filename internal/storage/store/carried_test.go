@@ -36,16 +36,16 @@ var fates = map[string]fate{
 	"Version":   {inCarried, inCarried, "as its backup, and with each record", "rows get new ones"},
 	"Time":      {inCarried, inCarried, "as its backup, and with each step", "deadlines are absolute"},
 	"Horizon":   {inCarried, inCarried, "as its backup, and with each step", "it has no expiring IDs"},
-	"Earliest":  {inCarried, inCarried, "as its backup, and with each mark", "as BareEarliestCallRow"},
+	"Earliest":  {inCarried, inCarried, "as its backup, and with each remnant", "as BareEarliestCallRow"},
 	"Inherited": {inCarried, inCarried, "as its backup", "it has no holds"},
-	"Copied":    {inCarried, "with each stand-in", "with each stand-in", "with each stand-in"},
+	"Copied":    {inCarried, "with each marker", "with each marker", "with each marker"},
 	"Lost":      {"only a checked shard gives one", "it has only checked shards", "with each trace", "it has only checked shards, with their traces"},
 	"Gaps":      {inCarried, inCarried, "as its backup", "as LossRow"},
 	"Resumed":   {inCarried, "the restore sets it", "the restore sets it", "deadlines are absolute"},
 }
 
 func TestEachPathKeepsWhatItIsSaidTo(t *testing.T) {
-	later := record.ClockAt(startClock.Wall) + ids.MarkLife
+	later := record.ClockAt(startClock.Wall) + ids.RemnantLife
 	source := record.Meta{Level: release.Highest, Version: 900, Time: later, Horizon: ids.Horizon{Edge: 800}, Earliest: later - 1, Inherited: 700, Resumed: 500, Copied: 400, Gaps: record.Gaps{Unsure: 300}}
 
 	acquire, moved := record.Move{Message: move.Message{Verb: move.Acquire, From: 1}}, record.Meta{Level: release.Highest}

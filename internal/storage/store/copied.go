@@ -13,8 +13,8 @@ import (
 // adoptFence is for a value that record.IsTimedFence. row is the one that has its name.
 func (x *callExecution) adoptFence(r *request, row *wire.Value) error {
 	lost, traced, copied := record.TimesOfFence(r.Verdict)
-	// A stand-in for all IDs up to a later time would turn away every new call until then.
-	if latest := x.shardTime() + ids.MostAhead; lost > latest || copied > latest+1 && bytes.Equal(r.Name, record.StandInName(r.Partition, nil)) {
+	// A marker for all IDs up to a later time would turn away every new call until then.
+	if latest := x.shardTime() + ids.MostAhead; lost > latest || copied > latest+1 && bytes.Equal(r.Name, record.MarkerName(r.Partition, nil)) {
 		return errors.New("it is from a time that is over a minute ahead of this cluster's clocks")
 	}
 	if err := x.checkWritable(r); err != nil && (!x.servesCheck(r) || x.now.Shortage.bars(r)) {
@@ -33,37 +33,37 @@ func (x *callExecution) adoptFence(r *request, row *wire.Value) error {
 	return nil
 }
 
-// standInNames returns the rows that may stand in for a request's ID. Most calls have none to read.
-func (r *request) standInNames(m *record.Meta) [][]byte {
+// markerNames returns the rows that may stand in for a request's ID. Most calls have none to read.
+func (r *request) markerNames(m *record.Meta) [][]byte {
 	if len(r.Name) > 0 || ids.TimeOf(r.Expiring[:]) >= m.Copied {
 		return nil
 	}
-	return [][]byte{record.StandInName(r.Partition, r.Expiring[:]), record.StandInName(r.Partition, nil)}
+	return [][]byte{record.MarkerName(r.Partition, r.Expiring[:]), record.MarkerName(r.Partition, nil)}
 }
 
-func (v *view) wantStandIn(r *request) {
-	for _, name := range r.standInNames(&v.shard.overlay.Meta) {
+func (v *view) wantMarker(r *request) {
+	for _, name := range r.markerNames(&v.shard.overlay.Meta) {
 		v.want(record.SpaceNamed, name, true)
 	}
 }
 
-// hasStandIn is for a request whose ID has no applied outcome. A refusal counts unless the commit may have applied in the source.
-func (x *callExecution) hasStandIn(r *request, refused bool) (bool, error) {
-	for _, name := range r.standInNames(&x.overlay.Meta) {
+// hasMarker is for a request whose ID has no applied outcome. A refusal counts unless the commit may have applied in the source.
+func (x *callExecution) hasMarker(r *request, refused bool) (bool, error) {
+	for _, name := range r.markerNames(&x.overlay.Meta) {
 		var row wire.Value
 		if err := x.view.get(new(x.view.partition.Key(record.SpaceNamed, name)), true, &row); err != nil {
 			return false, err
 		}
-		if mark, _ := record.StandInParts(&row); ids.TimeOf(r.Expiring[:]) < record.CopiedIn(&row) && (!refused || mark == record.MayHaveApplied) {
+		if kind, _ := record.MarkerParts(&row); ids.TimeOf(r.Expiring[:]) < record.CopiedIn(&row) && (!refused || kind == record.MayHaveApplied) {
 			return true, nil
 		}
 	}
 	return false, nil
 }
 
-// passStandIn goes with the end of a row, and covers tombstones too. The ID would outlast
+// passMarker goes with the end of a row, and covers tombstones too. The ID would outlast
 // either where the window's edge stands still, as in an idle shard, or where the window is longer.
-func (x *callExecution) passStandIn(row *wire.Value) {
+func (x *callExecution) passMarker(row *wire.Value) {
 	horizon := x.overlay.Meta.Horizon
 	if at, _ := record.TimeOfTombstone(row); record.IsTombstone(row) && horizon.Edge <= at {
 		horizon.Edge = at + 1

@@ -72,7 +72,7 @@ func (x *callExecution) askGuests(r *request, t *cross.Turn) error {
 	if err := x.awaitHolds(r); err != nil {
 		return err
 	}
-	x.head.Begin(t, &x.whole, int64(r.mark.From))
+	x.head.Begin(t, &x.whole, int64(r.remnant.From))
 	return errWaits
 }
 

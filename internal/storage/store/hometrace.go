@@ -11,7 +11,7 @@ import (
 )
 
 // A home that has lost a commit adopts the trace that a guest has of it. That is a row like any other
-// trace, so moves, backups, standbys, copies and exports carry it. An expiring ID gets a stand-in.
+// trace, so moves, backups, standbys, copies and exports carry it. An expiring ID gets a marker.
 
 // MayBeLost is the message for a call whose outcome went in a forced recovery.
 const MayBeLost = "a forced recovery may have lost this ID's outcome, and this call will not run; `catena half-applied` names the parts that were kept"
@@ -19,8 +19,8 @@ const MayBeLost = "a forced recovery may have lost this ID's outcome, and this c
 // Unsure is that for a call which may be from before a loss whose check had a gap.
 const Unsure = "a forced recovery may have lost this ID's outcome, and too few parts were kept to tell; this call will not run from now on"
 
-// HasStandIn is MayBeLost for an expiring ID.
-const HasStandIn = "this ID had an outcome, or had expired, before its partition was recovered, copied or imported, and never runs again"
+// HasMarker is MayBeLost for an expiring ID.
+const HasMarker = "this ID had an outcome, or had expired, before its partition was recovered, copied or imported, and never runs again"
 
 func (x *callExecution) traceAt(name []byte) (ids.Trace, error) {
 	var row wire.Value
@@ -42,6 +42,6 @@ func (c *Check) PartIn(r *changes.Record) (record.GuestPart, bool) {
 	}
 	p := record.GuestPart{Home: r.Joint.Partitions[0], Guest: r.Partition, ID: r.ID, Named: r.Named, Arrived: ids.Millis(r.Time - r.Joint.Waited), Applied: ids.Millis(r.Time)}
 	// A loss from level 2 may be long past, and its check must not take up all the commits since.
-	later := c.lost.Since == 0 && p.Arrived > c.lost.Before+ids.MarkLife
+	later := c.lost.Since == 0 && p.Arrived > c.lost.Before+ids.RemnantLife
 	return p, !bytes.Equal(p.Home, p.Guest) && p.Applied >= c.Since() && !later && c.owners.Locate(cluster.HashOfBytes(p.Home)) == c.shard
 }

@@ -17,7 +17,7 @@ var (
 	errOutOfSight = errors.New("the outcome of this ID needs a certificate that may read every partition of its commit")
 	errClockAhead = errors.New("the time in the request ID is more than a minute ahead of the server's clock")
 	errUnsure     = tooOld(Unsure)
-	errCopied     = tooOld(HasStandIn)
+	errCopied     = tooOld(HasMarker)
 )
 
 var refusals = [...]error{
@@ -67,7 +67,7 @@ func (x *callExecution) shardState() ids.State {
 	}
 }
 
-// stateOf fills in s, and returns the ID's verdict or nil. It leaves the name's mark in r.
+// stateOf fills in s, and returns the ID's verdict or nil. It leaves the name's remnant in r.
 func (x *callExecution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict []byte, err error) {
 	*s = x.shardState()
 	var row wire.Value
@@ -82,15 +82,15 @@ func (x *callExecution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict 
 		return nil, nil
 	default:
 		if row.Bytes, err = x.view.verdict(r.id()); err == nil && !record.IsApplied(row.Bytes) {
-			s.StandIn, err = x.hasStandIn(r, row.Bytes != nil)
+			s.Marker, err = x.hasMarker(r, row.Bytes != nil)
 		}
 	}
 	if s.Recorded = row.Bytes != nil; err == nil && s.Recorded {
 		s.Outcome, err = x.outcomeOf(r, &row)
 	}
 	if err == nil && c.Named && (!s.Recorded || c.BeginsAfter(s.Outcome.End) || s.Outcome.Stamp.Fence.Gone != 0) {
-		r.mark, err = x.markOf(r)
-		s.Mark = r.mark
+		r.remnant, err = x.remnantOf(r)
+		s.Remnant = r.remnant
 	}
 	if err == nil && c.Named && (!s.Recorded || s.Outcome.Refused) && c.ReliesOnGuests() {
 		s.Trace, err = x.traceAt(record.HomeTraceName(r.Partition, r.Name))

@@ -116,7 +116,7 @@ func TestAPartThatIsHeldAcrossTheUpgradeIsPaidOnceAfterALoss(t *testing.T) {
 	}
 }
 
-func TestAMarkOfLevel1StillHolds(t *testing.T) {
+func TestARemnantOfLevel1StillHolds(t *testing.T) {
 	r := expiringReplica(t).raiseFrom("level1-forgotten")
 	first := namedAt(r, 0)
 	r.answersWith(wire.TooOld, "a late attempt", first)
@@ -126,15 +126,15 @@ func TestAMarkOfLevel1StillHolds(t *testing.T) {
 	r.answersWith(wire.TooOld, "a call from before the erasure", first)
 }
 
-func TestTheMarksInAnExportOfLevel1AreAdopted(t *testing.T) {
+func TestTheRemnantsInAnExportOfLevel1AreAdopted(t *testing.T) {
 	from := expiringReplica(t).raiseFrom("level1-forgotten")
 	late := namedAt(from, 0)
 	export := record.EarliestCallRow(late.Partition, from.applied.Earliest).Append(encodeCapture(t, from.Capture()))
 	for _, late.Partition = range [][]byte{late.Partition, []byte("renamed")} {
 		r := expiringReplica(t)
 		check(t, record.EachRow(export, func(row *record.Row) {
-			if row.IsMark() {
-				r.answersWith(wire.Applied, "a mark", &wire.Request{Kind: wire.KindAdoptID, Partition: late.Partition, Name: row.Name, Verdict: &row.Value})
+			if row.IsRemnant() {
+				r.answersWith(wire.Applied, "a remnant", &wire.Request{Kind: wire.KindAdoptID, Partition: late.Partition, Name: row.Name, Verdict: &row.Value})
 			}
 		}))
 		r.answersWith(wire.TooOld, "a late attempt", late)
@@ -153,7 +153,7 @@ func TestALateErasureFromLevel1LeavesALaterCancellation(t *testing.T) {
 	r.answersWith(wire.Refused|wire.ReplayBit, "the call that was cancelled since", second)
 }
 
-func TestNoCallFromBeforeLevel3OutlastsAnIDThatLeftNoMark(t *testing.T) {
+func TestNoCallFromBeforeLevel3OutlastsAnIDThatLeftNoRemnant(t *testing.T) {
 	r := expiringReplica(t).raiseFrom("level1-ended")
 	repeat := namedAt(r, 0)
 	r.wait(2*time.Minute + 2*time.Hour)

@@ -164,7 +164,7 @@ func (x *recordExecution) admitEndOfCheck(e *endOfCheck) (done bool, _ error) {
 	if state.Lost != e.lost || x.hasNewLoss() || !x.takesCheck(state) {
 		return false, errors.New("the shard has changed during the check")
 	}
-	// The marks that were lost would have raised it as they ended.
+	// The remnants that were lost would have raised it as they ended.
 	if x.leaveBehind(x.shardTime() + ids.MostAhead); x.header.Level >= release.Level3 {
 		if x.logAs(&record.Loss{Era: e.lost.Era}, 0); e.gap {
 			x.inheritLoss(e.lost.Before)

@@ -260,7 +260,7 @@ func TestAnIdleShardLogsItsLossAndStaysEmpty(t *testing.T) {
 	}
 }
 
-func TestOnlyAMarkThatCoversItsCallLiftsATrace(t *testing.T) {
+func TestOnlyARemnantThatCoversItsCallLiftsATrace(t *testing.T) {
 	b := newBranches(t)
 	b.pays(wire.Applied, "the first use", time.Hour)
 	b.wait(61 * time.Minute)

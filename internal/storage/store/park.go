@@ -132,14 +132,14 @@ func (f *fetch) readAgain(row *fetchedRow) {
 func (v *view) wantID(r *request) {
 	space, id := r.id()
 	if m := &v.shard.overlay.Meta; space == record.SpaceNamed && (!r.Kind.EditsID() || r.Kind == wire.KindAdoptID && r.Verdict.Deadline != 0) {
-		for _, name := range r.markNames(m) {
+		for _, name := range r.remnantNames(m) {
 			v.want(space, name, true)
 		}
 		if call := r.asCall(); call.ReliesOnGuests() {
 			v.want(space, record.HomeTraceName(r.Partition, r.Name), true)
 		}
 	}
-	v.wantStandIn(r)
+	v.wantMarker(r)
 	if verdict, err := v.verdict(space, id); !errors.Is(err, errCold) {
 		if r.mayBeUndone(&v.shard.overlay.Meta, verdict) {
 			v.want(record.SpaceNamed, record.TombstoneName(r.Partition, id), true)

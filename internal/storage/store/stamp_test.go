@@ -21,7 +21,7 @@ func undatedAt(r *replica, keep time.Duration) *wire.Request {
 	return request
 }
 
-func TestARetryThatOutlastsItsMarkGetsNoLaterOutcome(t *testing.T) {
+func TestARetryThatOutlastsItsRemnantGetsNoLaterOutcome(t *testing.T) {
 	r := expiringReplica(t)
 	first := namedAt(r, time.Minute)
 	r.outcome(first)

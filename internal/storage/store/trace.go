@@ -17,7 +17,7 @@ import (
 // A forced recovery can lose a commit's ID with its home's part, while the guests keep theirs. Such a commit must not run again.
 //
 // So each guest keeps a trace of the ID among its own. A home asks for a part only if it has no outcome for the ID, and tells
-// which calls the name's mark covers. If the trace is of any other call, the home has lost it. No shard need know of the recovery.
+// which calls the name's remnant covers. If the trace is of any other call, the home has lost it. No shard need know of the recovery.
 // A call with other guests, or none, is stopped by the home once the traces have come there: see loss.go.
 
 var splitByLoss = declined((&wire.Outcome{
@@ -64,7 +64,7 @@ func (x *callExecution) checkTrace(r *request, m *cross.Message) error {
 	verdict, err := x.view.verdict(trace.id())
 	if err == nil && verdict == nil {
 		var copied bool
-		if copied, err = x.hasStandIn(&trace, false); copied {
+		if copied, err = x.hasMarker(&trace, false); copied {
 			err = errCopied
 		}
 	}

@@ -47,8 +47,8 @@ func TestReadErrorsAtAStartLeaveNoVerdict(t *testing.T) {
 			check(t, sound.Expect(dir, 2))
 			r := openReplica(t, sound, dir)
 			if r.Damaged() || string(r.get("b").Bytes) != "b" {
-				mark, _ := os.ReadFile(filepath.Join(dir, "db-1", engine.DamagedFile))
-				t.Errorf("after %d errors from read %d on, the database is damaged: %s", length, first, mark)
+				remnant, _ := os.ReadFile(filepath.Join(dir, "db-1", engine.DamagedFile))
+				t.Errorf("after %d errors from read %d on, the database is damaged: %s", length, first, remnant)
 			}
 			check(t, r.Close())
 		}

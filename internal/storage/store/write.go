@@ -36,11 +36,11 @@ func (x *callExecution) run(r *request) error {
 			return err
 		}
 	}
-	if ruling.Mark != (ids.Mark{}) {
+	if ruling.Remnant != (ids.Remnant{}) {
 		if err := x.checkWritable(r); err != nil {
 			return err
 		}
-		x.addMark(r, ruling.Mark)
+		x.addRemnant(r, ruling.Remnant)
 	}
 	switch err := refusalIn(ruling); {
 	case ruling.Answer == ids.Wait:

@@ -102,9 +102,9 @@ type Selection struct {
 	// With KeysOnly, Named adds the named IDs and OnlyNamed has them alone. In a partition all names start with Prefix.
 	Named, OnlyNamed bool   `json:",omitempty"`
 	Prefix           []byte `json:",omitempty"`
-	// Marks adds to those IDs the marks of the ones that have gone.
-	Marks bool `json:",omitempty"`
-	// Traces adds the traces, the tombstones and the stand-ins.
+	// Remnants adds to those IDs the remnants of the ones that have gone.
+	Remnants bool `json:"Marks,omitempty"`
+	// Traces adds the traces, the tombstones and the markers.
 	Traces bool `json:",omitempty"`
 	// Exported goes with none of the above, and asks for the keys and all IDs, of the partition Of if that is set.
 	// It only saves work: the answer may have any other record too.
@@ -197,13 +197,13 @@ func scanRows(m *record.Meta, content scanner, founders int, wanted Selection, f
 		at  Cursor
 	)
 	owners := m.Owners(founders)
-	// The export of release 0.6.0 does not ask for marks, and its file would let their calls run again.
-	wanted.Marks = wanted.Marks || wanted.Named && m.Level >= release.Level2
+	// The export of release 0.6.0 does not ask for remnants, and its file would let their calls run again.
+	wanted.Remnants = wanted.Remnants || wanted.Named && m.Level >= release.Level2
 	pass := func(r *record.Row) bool {
 		at.Records++
 		sent := at.Records <= from.Records && bytes.Equal(at.Key, from.Key)
 		void := r.Kind == record.ExpiringIDRow && m.VoidIDs().Has(at.Key, r.Partition)
-		unwanted := wanted.KeysOnly && (!wanted.Marks && r.IsMark() || !wanted.Traces && (r.IsTombstone() || r.IsTrace()))
+		unwanted := wanted.KeysOnly && (!wanted.Remnants && r.IsRemnant() || !wanted.Traces && (r.IsTombstone() || r.IsTrace()))
 		return sent || void || unwanted || owners.Locate(cluster.HashOfBytes(r.Partition)) != m.Shard || visit(r, at)
 	}
 	for _, space := range wanted.spaces() {

@@ -78,7 +78,7 @@ func (d *Database) awaitFlush(ctx context.Context) error {
 // Memtable is all that changed between two flushes.
 type Memtable struct {
 	Rows  *rows.Memtable
-	IDs   *ids.Generation
+	IDs   *ids.Memtable
 	Meta  record.Meta
 	Swept wire.Deadline
 	Tail  *feed.Tail

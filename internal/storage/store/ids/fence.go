@@ -2,14 +2,14 @@ package ids
 
 import "time"
 
-// MarkLife is the least time for which a mark outlasts the beginning of the last call that it turns away.
-const MarkLife = Millis(time.Hour / time.Millisecond)
+// RemnantLife is the least time for which a remnant outlasts the beginning of the last call that it turns away.
+const RemnantLife = Millis(time.Hour / time.Millisecond)
 
 // MostAhead is how far a call's beginning may be past the shard's time.
 const MostAhead = Millis(MaxAhead / time.Millisecond)
 
 // Fence says which calls may belong to the earlier uses of a name. A name has one: that of
-// its outcome's Stamp, or else that of its Mark. The zero value turns nothing away.
+// its outcome's Stamp, or else that of its Remnant. The zero value turns nothing away.
 type Fence struct {
 	// Gone is when the last use went. A call that began earlier is a repeat.
 	Gone Millis
@@ -22,22 +22,24 @@ type Fence struct {
 // Passes returns the first beginning that the fence does not turn away.
 func (f Fence) Passes() Millis { return max(f.Gone, f.From) }
 
-// Mark is the fence of a name that has no outcome, as its row keeps it.
-type Mark struct {
+// Remnant is the fence of a name that has no outcome, as its row keeps it.
+type Remnant struct {
 	Fence
 	// Until is the row's deadline, or Never. Once the row goes, the shard's earliest call stands for it.
 	Until Millis
 }
 
-// Erasure returns the mark of an ID that was erased when no call could have begun at from.
-func Erasure(from Millis) Mark { return Mark{Fence{from - MostAhead - 1, from}, from + MarkLife} }
+// Erasure returns the remnant of an ID that was erased when no call could have begun at from.
+func Erasure(from Millis) Remnant {
+	return Remnant{Fence{from - MostAhead - 1, from}, from + RemnantLife}
+}
 
 // IsErasure reports whether m has the fence of one.
-func (m Mark) IsErasure() bool { return m.Fence == Erasure(m.From).Fence }
+func (m Remnant) IsErasure() bool { return m.Fence == Erasure(m.From).Fence }
 
-// Join returns the mark that turns away the calls of both.
-func (m Mark) Join(other Mark) Mark {
-	return Mark{Fence{max(m.Gone, other.Gone), max(m.From, other.From)}, max(m.Until, other.Until)}
+// Join returns the remnant that turns away the calls of both.
+func (m Remnant) Join(other Remnant) Remnant {
+	return Remnant{Fence{max(m.Gone, other.Gone), max(m.From, other.From)}, max(m.Until, other.Until)}
 }
 
 // Stamp is what the outcome of a named ID says about this use of the name. The zero value
@@ -53,13 +55,13 @@ type Stamp struct {
 	SureFrom Millis
 }
 
-// MarkAtEnd returns what the use leaves when it ends, which was due at a time. An attempt that does not tell its age could always run, so then that is for good.
-func (s Stamp) MarkAtEnd(due, end Millis) Mark {
-	if s.NeedsMarkForGood() {
-		return Mark{Fence{end, due}, Never}
+// RemnantAtEnd returns what the use leaves when it ends, which was due at a time. An attempt that does not tell its age could always run, so then that is for good.
+func (s Stamp) RemnantAtEnd(due, end Millis) Remnant {
+	if s.NeedsRemnantForGood() {
+		return Remnant{Fence{end, due}, Never}
 	}
-	return Mark{Fence{end, due}, end + max(s.Keep, MarkLife)}
+	return Remnant{Fence{end, due}, end + max(s.Keep, RemnantLife)}
 }
 
-// NeedsMarkForGood reports whether a call with this name may have attempts that do not tell their age.
-func (s Stamp) NeedsMarkForGood() bool { return !s.Dated || s.AfterUndated }
+// NeedsRemnantForGood reports whether a call with this name may have attempts that do not tell their age.
+func (s Stamp) NeedsRemnantForGood() bool { return !s.Dated || s.AfterUndated }

@@ -20,15 +20,15 @@ const ticksPerWindow = 16
 type Horizon struct {
 	// Edge is the oldest time that is remembered.
 	Edge Millis
-	// marks has, for each of the last ticks, the time just past the newest ID accepted in it.
-	marks [ticksPerWindow]Millis
+	// notches has, for each of the last ticks, the time just past the newest ID accepted in it.
+	notches [ticksPerWindow]Millis
 }
 
 // Append encodes h.
 func (h *Horizon) Append(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(h.Edge))
-	for _, mark := range h.marks {
-		b = binary.AppendUvarint(b, uint64(mark))
+	for _, notch := range h.notches {
+		b = binary.AppendUvarint(b, uint64(notch))
 	}
 	return b
 }
@@ -36,8 +36,8 @@ func (h *Horizon) Append(b []byte) []byte {
 // Decode reads what Append wrote.
 func (h *Horizon) Decode(d *wire.Decoder) {
 	h.Edge = Millis(d.Uvarint())
-	for i := range h.marks {
-		h.marks[i] = Millis(d.Uvarint())
+	for i := range h.notches {
+		h.notches[i] = Millis(d.Uvarint())
 	}
 }
 
@@ -45,11 +45,11 @@ func (h *Horizon) Decode(d *wire.Decoder) {
 type Ticker struct {
 	started bool
 	last    time.Duration
-	mark    Millis
+	notch   Millis
 }
 
 // Accept notes that an ID was recorded since the last Advance.
-func (t *Ticker) Accept(at Millis) { t.mark = max(t.mark, at+1) }
+func (t *Ticker) Accept(at Millis) { t.notch = max(t.notch, at+1) }
 
 // Advance moves h by the ticks that have passed, and reports whether it changed.
 func (t *Ticker) Advance(h *Horizon, wall Millis, mono, window time.Duration) bool {
@@ -64,9 +64,9 @@ func (t *Ticker) Advance(h *Horizon, wall Millis, mono, window time.Duration) bo
 	t.last += ticks * tick
 	before := *h
 	for range min(ticks, ticksPerWindow+1) {
-		h.Edge = max(h.Edge, min(h.marks[0], wall-Millis(window.Milliseconds())))
-		copy(h.marks[:], h.marks[1:])
-		h.marks[ticksPerWindow-1], t.mark = t.mark, 0
+		h.Edge = max(h.Edge, min(h.notches[0], wall-Millis(window.Milliseconds())))
+		copy(h.notches[:], h.notches[1:])
+		h.notches[ticksPerWindow-1], t.notch = t.notch, 0
 	}
 	return *h != before
 }

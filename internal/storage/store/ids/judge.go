@@ -23,7 +23,7 @@ type State struct {
 	Time, Clock Millis
 	// Edge is the oldest time of an expiring ID that is remembered, and Window for how long they should be.
 	Edge, Window Millis
-	// Earliest is past the fence of every mark that the shard has dropped, or has been given with an end.
+	// Earliest is past the fence of every remnant that the shard has dropped, or has been given with an end.
 	Earliest Millis
 	Frozen   bool
 	// Unchecked is the time of a forced recovery after which the shard has yet to learn what its guests have applied, or zero.
@@ -34,11 +34,11 @@ type State struct {
 	// Recorded says that the ID has an Outcome.
 	Recorded bool
 	Outcome  Outcome
-	// Mark is the name's. Beside an outcome it is needed only for a call that BeginsAfter its end, or if the name had an earlier use.
-	Mark Mark
-	// StandIn says that an expiring ID had an outcome, or had expired, where its partition's rows have come from.
+	// Remnant is the name's. Beside an outcome it is needed only for a call that BeginsAfter its end, or if the name had an earlier use.
+	Remnant Remnant
+	// Marker says that an expiring ID had an outcome, or had expired, where its partition's rows have come from.
 	// Beside an outcome it says that this is a refusal, and that those rows may have the commit.
-	StandIn bool
+	Marker bool
 	// Trace is what a guest has told of the name. It is needed only for a call that ReliesOnGuests, and finds no outcome or a refusal.
 	Trace Trace
 }
@@ -49,7 +49,7 @@ type Trace struct {
 	Began, End Millis
 }
 
-// Bars reports whether the traced use may be that of the call, and is unknown to a home whose mark passes the calls from a time on.
+// Bars reports whether the traced use may be that of the call, and is unknown to a home whose remnant passes the calls from a time on.
 func (t Trace) Bars(c *Call, from Millis) bool {
 	return t.Began != 0 && t.Began >= from && (t.End == 0 || !c.Dated || c.Began < t.End)
 }
@@ -93,7 +93,7 @@ const (
 	Ahead
 	// NeedsBeginning is for an undated call whose name has had another use.
 	NeedsBeginning
-	// OtherBody, Hidden and Undone are as in Outcome, and Copied is for an ID with a stand-in.
+	// OtherBody, Hidden and Undone are as in Outcome, and Copied is for an ID with a marker.
 	OtherBody
 	Hidden
 	Undone
@@ -110,8 +110,8 @@ type Ruling struct {
 	Answer Answer
 	// Offer is a beginning with which a call that is refused could pass, or zero. Only one that has sent no other attempt may take it, and only once.
 	Offer Millis
-	// Mark must be joined with the name's before the answer leaves, unless it is zero.
-	Mark Mark
+	// Remnant must be joined with the name's before the answer leaves, unless it is zero.
+	Remnant Remnant
 }
 
 // Judge is the one place that decides whether a call runs, replays or is refused.
@@ -119,7 +119,7 @@ func Judge(c *Call, s *State) Ruling {
 	switch {
 	case !c.Named && c.Began < s.Edge:
 		return Ruling{Answer: Expired}
-	case s.StandIn:
+	case s.Marker:
 		return Ruling{Answer: Copied}
 	case s.Recorded:
 		return judgeRepeat(c, s)
@@ -128,15 +128,15 @@ func Judge(c *Call, s *State) Ruling {
 	case !c.ReliesOnGuests():
 	case s.Unchecked != 0 && (c.Named || c.Began <= s.Unchecked+MostAhead):
 		return Ruling{Answer: Wait}
-	case s.Trace.Bars(c, s.Mark.From):
-		// This comes before the mark, since a resolve would raise that past the trace.
+	case s.Trace.Bars(c, s.Remnant.From):
+		// This comes before the remnant, since a resolve would raise that past the trace.
 		return Ruling{Answer: MayBeLost}
 	case c.Kind != wire.KindResolve && c.Began != 0 && c.Began < s.Unsure:
 		return Ruling{Answer: Unsure}
 	}
 	switch ruling := judgeBeginning(c, s); {
-	case ruling.Mark != Mark{} && s.Mark.From < s.CancelsFrom():
-		// The mark would tell the guests that the home knows of every earlier use.
+	case ruling.Remnant != Remnant{} && s.Remnant.From < s.CancelsFrom():
+		// The remnant would tell the guests that the home knows of every earlier use.
 		return Ruling{Answer: Stop}
 	case ruling.Answer != Run:
 		return ruling
@@ -158,13 +158,13 @@ func judgeBeginning(c *Call, s *State) Ruling {
 	case !c.Named:
 	case c.Dated:
 		return s.Fence().judge(c, s.Time, s.Time)
-	case s.Mark.Until <= s.Time:
+	case s.Remnant.Until <= s.Time:
 	case c.Kind != wire.KindResolve:
 		return Ruling{Answer: NeedsBeginning}
 	default:
 		// The resolve may be about the use that has gone, so it can report no cancellation. Or it may be about a call that is
 		// on its way, which it stops for good.
-		return Ruling{Answer: NeedsBeginning, Mark: s.markOfAllBegun()}
+		return Ruling{Answer: NeedsBeginning, Remnant: s.remnantOfAllBegun()}
 	}
 	return Ruling{Answer: Run}
 }
@@ -173,9 +173,9 @@ func judgeBeginning(c *Call, s *State) Ruling {
 func judgeRepeat(c *Call, s *State) (ruling Ruling) {
 	o := &s.Outcome
 	fence := o.Stamp.Fence
-	if fence.Gone != 0 && fence.Gone == s.Mark.Gone && fence.Gone <= o.Stamp.Made {
-		// A stamp of release 0.7.0 has no From, but this is the mark that it was made behind. One that this use has raised is gone later.
-		fence.From = max(fence.From, s.Mark.From)
+	if fence.Gone != 0 && fence.Gone == s.Remnant.Gone && fence.Gone <= o.Stamp.Made {
+		// A stamp of release 0.7.0 has no From, but this is the remnant that it was made behind. One that this use has raised is gone later.
+		fence.From = max(fence.From, s.Remnant.From)
 	}
 	// A loss can bring back a refusal whose name has since been used again, with guests.
 	switch hides := o.Refused && c.Named && c.ReliesOnGuests(); {
@@ -205,8 +205,8 @@ func judgeRepeat(c *Call, s *State) (ruling Ruling) {
 		ruling.Answer = Replay
 	}
 	// The next attempt of a call from past the ID's end would pass for a new call. In a frozen shard the end itself moves to the thaw.
-	if c.BeginsAfter(o.End) && c.Began >= s.Mark.Passes() && c.Began <= s.Time+MostAhead && !(s.Frozen && c.Began <= s.Time) {
-		ruling.Mark = c.MarkAfter(o.End)
+	if c.BeginsAfter(o.End) && c.Began >= s.Remnant.Passes() && c.Began <= s.Time+MostAhead && !(s.Frozen && c.Began <= s.Time) {
+		ruling.Remnant = c.RemnantAfter(o.End)
 	}
 	return ruling
 }
@@ -224,9 +224,9 @@ func (f Fence) judge(c *Call, at, now Millis) Ruling {
 	return Ruling{Answer: Run}
 }
 
-// Fence returns that of a name without an outcome. No mark goes within MarkLife of its fence, so Earliest counts only up to then.
+// Fence returns that of a name without an outcome. No remnant goes within RemnantLife of its fence, so Earliest counts only up to then.
 func (s *State) Fence() Fence {
-	return Fence{s.Mark.Gone, max(s.Mark.From, min(s.Earliest, s.Time-MarkLife))}
+	return Fence{s.Remnant.Gone, max(s.Remnant.From, min(s.Earliest, s.Time-RemnantLife))}
 }
 
 // CancelsFrom returns when a call must have begun, by any clock that a shard accepts, to be told that it never ran. Runs are
@@ -238,10 +238,10 @@ func (s *State) CancelsFrom() Millis {
 	return s.Unsure + MostAhead
 }
 
-// markOfAllBegun turns away every call that has begun, dated or not. One may have taken the present offer, and gets no other.
-func (s *State) markOfAllBegun() Mark {
+// remnantOfAllBegun turns away every call that has begun, dated or not. One may have taken the present offer, and gets no other.
+func (s *State) remnantOfAllBegun() Remnant {
 	latest := s.Time + MostAhead
-	return Mark{Fence{min(max(s.Time, s.Mark.Passes()), latest) + 1, latest + 1}, Never}
+	return Remnant{Fence{min(max(s.Time, s.Remnant.Passes()), latest) + 1, latest + 1}, Never}
 }
 
 // ReliesOnGuests reports whether a missing outcome is enough for the call only if no guest has a part under its ID. Any run of an update may have had guests.
@@ -252,9 +252,9 @@ func (c *Call) ReliesOnGuests() bool {
 // BeginsAfter reports whether the call's clock is past the end of an ID, which is zero for none.
 func (c *Call) BeginsAfter(end Millis) bool { return end != 0 && c.Dated && c.Began >= end }
 
-// MarkAfter returns the mark that turns away a call which BeginsAfter the end of its ID.
-func (c *Call) MarkAfter(end Millis) Mark {
-	return Mark{Fence{end, c.Began + 1}, c.Began + 1 + max(c.Keep, MarkLife)}
+// RemnantAfter returns the remnant that turns away a call which BeginsAfter the end of its ID.
+func (c *Call) RemnantAfter(end Millis) Remnant {
+	return Remnant{Fence{end, c.Began + 1}, c.Began + 1 + max(c.Keep, RemnantLife)}
 }
 
 // MayPrecede reports whether the call may have begun before a time, which is zero for none.

@@ -29,7 +29,7 @@ func TestJudge(t *testing.T) {
 	var (
 		// The name's last use ended a minute ago, and a call from 70 s after that has had its outcome.
 		fence  = Fence{noon - minute, noon + 10*second}
-		marked = State{Mark: Mark{fence, noon + hour}}
+		ended  = State{Remnant: Remnant{fence, noon + hour}}
 		reused = recorded(Outcome{Stamp: Stamp{Made: noon, Fence: fence, Dated: true}})
 		// The name has been used again, after a use whose call was undated.
 		afterUndated = recorded(Outcome{Stamp: Stamp{Made: noon, AfterUndated: true}})
@@ -51,7 +51,7 @@ func TestJudge(t *testing.T) {
 		{"the repeat of that", expiring(commit, noon-hour), recorded(Outcome{TooOld: true}), Ruling{Answer: Expired}},
 		{"one a minute ahead", expiring(commit, noon+minute), State{}, Ruling{Answer: Run}},
 		{"one further ahead", expiring(commit, noon+minute+1), State{}, Ruling{Answer: Ahead}},
-		{"one with a stand-in", expiring(resolve, noon), State{StandIn: true}, Ruling{Answer: Copied}},
+		{"one with a marker", expiring(resolve, noon), State{Marker: true}, Ruling{Answer: Copied}},
 		{"another body", expiring(commit, noon), recorded(Outcome{OtherBody: true}), Ruling{Answer: OtherBody}},
 		{"a guest out of sight", expiring(peek, noon), recorded(Outcome{Hidden: true}), Ruling{Answer: Hidden}},
 		{"a commit that a restore has undone", expiring(commit, noon), recorded(Outcome{Undone: true}), Ruling{Answer: Undone}},
@@ -63,18 +63,18 @@ func TestJudge(t *testing.T) {
 		{"a call from a clock that is ahead", dated(commit, noon+minute+1, 0), State{}, Ruling{Answer: Ahead, Offer: noon}},
 		{"a call as old as its keep", dated(commit, noon-minute, minute), State{}, Ruling{Answer: Run}},
 		{"an older one", dated(commit, noon-minute-1, minute), State{}, Ruling{Answer: Repeat, Offer: noon}},
-		{"an old call where no mark has gone", dated(commit, noon-9*hour, 0), State{}, Ruling{Answer: Run}},
+		{"an old call where no remnant has gone", dated(commit, noon-9*hour, 0), State{}, Ruling{Answer: Run}},
 		{"an old call where one has", dated(commit, noon-9*hour, 0), State{Earliest: noon - 2*hour}, Ruling{Answer: Repeat, Offer: noon}},
-		{"a call whose mark would still be there", dated(commit, noon-hour, 0), State{Earliest: noon}, Ruling{Answer: Run}},
+		{"a call whose remnant would still be there", dated(commit, noon-hour, 0), State{Earliest: noon}, Ruling{Answer: Run}},
 
-		{"a call from before the mark", dated(commit, fence.Gone-1, 0), marked, Ruling{Answer: Repeat}},
-		{"one from within it", dated(commit, noon, 0), marked, Ruling{Answer: Repeat, Offer: fence.From}},
-		{"one that has taken the offer", dated(commit, fence.From, 0), marked, Ruling{Answer: Run}},
-		{"its dated resolve", dated(resolve, fence.From, 0), marked, Ruling{Answer: Cancel}},
-		{"an undated call", undated(commit), marked, Ruling{Answer: NeedsBeginning}},
-		{"one after the mark's end", undated(commit), State{Mark: Erasure(noon - hour)}, Ruling{Answer: Run}},
-		{"a peek", undated(peek), marked, Ruling{Answer: NoOutcome}},
-		{"a plain resolve", undated(resolve), marked, Ruling{Answer: NeedsBeginning, Mark: Mark{Fence{fence.From + 1, noon + minute + 1}, Never}}},
+		{"a call from before the remnant", dated(commit, fence.Gone-1, 0), ended, Ruling{Answer: Repeat}},
+		{"one from within it", dated(commit, noon, 0), ended, Ruling{Answer: Repeat, Offer: fence.From}},
+		{"one that has taken the offer", dated(commit, fence.From, 0), ended, Ruling{Answer: Run}},
+		{"its dated resolve", dated(resolve, fence.From, 0), ended, Ruling{Answer: Cancel}},
+		{"an undated call", undated(commit), ended, Ruling{Answer: NeedsBeginning}},
+		{"one after the remnant's end", undated(commit), State{Remnant: Erasure(noon - hour)}, Ruling{Answer: Run}},
+		{"a peek", undated(peek), ended, Ruling{Answer: NoOutcome}},
+		{"a plain resolve", undated(resolve), ended, Ruling{Answer: NeedsBeginning, Remnant: Remnant{Fence{fence.From + 1, noon + minute + 1}, Never}}},
 
 		{"a call of the last use, beside the next", dated(commit, fence.Gone-1, 0), reused, Ruling{Answer: Repeat}},
 		{"one that may be", dated(commit, noon, 0), reused, Ruling{Answer: Repeat, Offer: fence.From}},
@@ -86,8 +86,8 @@ func TestJudge(t *testing.T) {
 		{"one that may be of an earlier use", undated(commit), afterUndated, Ruling{Answer: NeedsBeginning}},
 		{"a plain resolve, which asks for the last use", undated(resolve), afterUndated, Ruling{Answer: Replay}},
 
-		{"a repeat from past the end", dated(commit, noon+second, 0), ending, Ruling{Answer: Replay, Mark: Mark{Fence{noon + second, noon + second + 1}, noon + second + 1 + hour}}},
-		{"one that the mark covers", dated(commit, noon, 0), State{Recorded: true, Outcome: overdue, Mark: marked.Mark}, Ruling{Answer: Replay}},
+		{"a repeat from past the end", dated(commit, noon+second, 0), ending, Ruling{Answer: Replay, Remnant: Remnant{Fence{noon + second, noon + second + 1}, noon + second + 1 + hour}}},
+		{"one that the remnant covers", dated(commit, noon, 0), State{Recorded: true, Outcome: overdue, Remnant: ended.Remnant}, Ruling{Answer: Replay}},
 		{"one in a frozen shard", dated(commit, noon, 0), State{Recorded: true, Outcome: overdue, Frozen: true}, Ruling{Answer: Replay}},
 
 		{"a commit in one partition of an unchecked shard", dated(commit, noon, 0), State{Unchecked: noon}, Ruling{Answer: Run}},
@@ -98,9 +98,9 @@ func TestJudge(t *testing.T) {
 		{"one of an ID that has survived", undated(resolve), State{Unchecked: noon, Recorded: true}, Ruling{Answer: Replay}},
 		{"an update whose name has a trace", dated(wire.KindUpdate, noon, 0), State{Trace: Trace{noon - hour, noon + 1}}, Ruling{Answer: MayBeLost}},
 		{"one from after its end", dated(wire.KindUpdate, noon, 0), State{Trace: Trace{noon - hour, noon}}, Ruling{Answer: Run}},
-		{"one whose mark covers the trace", dated(wire.KindUpdate, fence.From, 0), State{Mark: marked.Mark, Trace: Trace{Began: fence.From - 1}}, Ruling{Answer: Run}},
-		{"a resolve, which must not lift a later trace", undated(resolve), State{Mark: marked.Mark, Trace: Trace{Began: fence.From}}, Ruling{Answer: MayBeLost}},
-		{"a retry behind the fence of a stamp that has no From", dated(wire.KindCommit, noon-2, 0), State{Recorded: true, Outcome: Outcome{Stamp: Stamp{Made: noon, Fence: Fence{Gone: noon - 3}}}, Mark: Mark{Fence{noon - 3, noon - 1}, Never}}, Ruling{Answer: Repeat, Offer: noon}},
+		{"one whose remnant covers the trace", dated(wire.KindUpdate, fence.From, 0), State{Remnant: ended.Remnant, Trace: Trace{Began: fence.From - 1}}, Ruling{Answer: Run}},
+		{"a resolve, which must not lift a later trace", undated(resolve), State{Remnant: ended.Remnant, Trace: Trace{Began: fence.From}}, Ruling{Answer: MayBeLost}},
+		{"a retry behind the fence of a stamp that has no From", dated(wire.KindCommit, noon-2, 0), State{Recorded: true, Outcome: Outcome{Stamp: Stamp{Made: noon, Fence: Fence{Gone: noon - 3}}}, Remnant: Remnant{Fence{noon - 3, noon - 1}, Never}}, Ruling{Answer: Repeat, Offer: noon}},
 		{"a refusal that may hide a lost use", undated(resolve), State{Recorded: true, Outcome: Outcome{Refused: true}, Unchecked: noon}, Ruling{Answer: Wait}},
 		{"a refusal that does", undated(resolve), State{Recorded: true, Outcome: Outcome{Refused: true}, Trace: Trace{Began: noon}}, Ruling{Answer: MayBeLost}},
 		{"a refusal after a use that is known", undated(resolve), State{Recorded: true, Outcome: Outcome{Refused: true, Stamp: Stamp{Fence: fence}}, Trace: Trace{Began: fence.Gone - 1}}, Ruling{Answer: Replay}},
@@ -113,22 +113,22 @@ func TestJudge(t *testing.T) {
 	}
 }
 
-func TestAnOfferPassesAndADroppedMarkLetsNoCallThrough(t *testing.T) {
+func TestAnOfferPassesAndADroppedRemnantLetsNoCallThrough(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	upTo := func(most Millis) Millis { return Millis(random.Int64N(int64(most))) }
 	for range 100_000 {
 		span := []Millis{3, minute, 3 * hour}[random.IntN(3)]
 		s := State{Time: noon, Earliest: noon - upTo(span)}
-		s.Mark.Gone = noon - upTo(span)
-		s.Mark.From = s.Mark.Gone + upTo(minute)
+		s.Remnant.Gone = noon - upTo(span)
+		s.Remnant.From = s.Remnant.Gone + upTo(minute)
 		call := dated(wire.KindCommit, noon+2*minute-upTo(2*span+2*minute), upTo(2)*upTo(span))
 		ruling := Judge(&call, &s)
 		if again := dated(call.Kind, ruling.Offer, call.Keep); ruling.Offer != 0 && Judge(&again, &s).Answer != Run {
 			t.Fatalf("%+v is offered %d in %+v, which does not pass", call, ruling.Offer, s)
 		}
-		dropped := State{Time: max(noon, s.Mark.From+MarkLife), Earliest: max(s.Earliest, s.Mark.From)}
+		dropped := State{Time: max(noon, s.Remnant.From+RemnantLife), Earliest: max(s.Earliest, s.Remnant.From)}
 		if ruling.Answer == Repeat && Judge(&call, &dropped).Answer == Run {
-			t.Fatalf("%+v is refused in %+v, and runs once the mark has gone", call, s)
+			t.Fatalf("%+v is refused in %+v, and runs once the remnant has gone", call, s)
 		}
 	}
 }

@@ -23,9 +23,9 @@ const (
 // Recent is the expiring IDs that a shard has in memory. It belongs to one goroutine.
 type Recent struct {
 	pool *arena.Pool
-	// generations lists those not yet released, oldest first. The last is active.
-	generations []*Generation
-	// kept has the segments of released generations, in the order of their newest IDs.
+	// memtables lists those not yet released, oldest first. The last is active.
+	memtables []*Memtable
+	// kept has the segments of released memtables, in the order of their newest IDs.
 	kept []*segment
 	// Every ID whose time is from first up to end is in memory.
 	first, end Millis
@@ -34,15 +34,15 @@ type Recent struct {
 // NewRecent knows nothing about the disk, until Learn tells it.
 func NewRecent(p *arena.Pool) *Recent {
 	r := &Recent{pool: p}
-	r.addGeneration()
+	r.addMemtable()
 	return r
 }
 
-func (r *Recent) addGeneration() {
-	r.generations = append(r.generations, &Generation{newSegment(r.pool), newSegment(r.pool)})
+func (r *Recent) addMemtable() {
+	r.memtables = append(r.memtables, &Memtable{newSegment(r.pool), newSegment(r.pool)})
 }
 
-func (r *Recent) active() *Generation { return r.generations[len(r.generations)-1] }
+func (r *Recent) active() *Memtable { return r.memtables[len(r.memtables)-1] }
 
 // Add stores an encoded record whose ID has the time at. now was the head's clock.
 func (r *Recent) Add(at, now Millis, encoded []byte) {
@@ -57,7 +57,7 @@ func (r *Recent) Add(at, now Millis, encoded []byte) {
 // says whether the disk is sure to have none either.
 func (r *Recent) Find(id *rows.Key) (verdict []byte, known bool) {
 	at := TimeOf(id.Name)
-	for _, g := range r.generations {
+	for _, g := range r.memtables {
 		for _, s := range [...]*segment{g.timely, g.early} {
 			if verdict = s.find(at, id); verdict != nil {
 				return verdict, true
@@ -72,10 +72,10 @@ func (r *Recent) Find(id *rows.Key) (verdict []byte, known bool) {
 	return nil, r.first <= at && at < r.end
 }
 
-// Void hides the IDs of a range. The active generation must be frozen before it gets another of those.
+// Void hides the IDs of a range. The active memtable must be frozen before it gets another of those.
 func (r *Recent) Void(erased cluster.HashRange) {
 	segments := slices.Clone(r.kept)
-	for _, g := range r.generations {
+	for _, g := range r.memtables {
 		segments = append(segments, g.timely, g.early)
 	}
 	for _, s := range segments {
@@ -87,7 +87,7 @@ func (r *Recent) Void(erased cluster.HashRange) {
 func (r *Recent) Touch(hashes []uint64) { r.active().timely.index.Touch(hashes) }
 
 // Learn takes in that the disk had no ID with a time from first up to end, when
-// it held every released generation. Of two such spans, the one to keep is the one that new IDs fall in.
+// it held every released memtable. Of two such spans, the one to keep is the one that new IDs fall in.
 func (r *Recent) Learn(first, end, now Millis) {
 	wider := first <= r.first && end >= r.end
 	useless := now < r.first || now >= r.end
@@ -96,17 +96,17 @@ func (r *Recent) Learn(first, end, now Millis) {
 	}
 }
 
-// Freeze ends the active generation.
-func (r *Recent) Freeze() *Generation {
+// Freeze ends the active memtable.
+func (r *Recent) Freeze() *Memtable {
 	g := r.active()
-	r.addGeneration()
+	r.addMemtable()
 	return g
 }
 
-// Release lets the oldest generation be evicted. It must be on disk.
+// Release lets the oldest memtable be evicted. It must be on disk.
 func (r *Recent) Release() {
-	g := r.generations[0]
-	r.generations = slices.Delete(r.generations, 0, 1)
+	g := r.memtables[0]
+	r.memtables = slices.Delete(r.memtables, 0, 1)
 	for _, s := range [...]*segment{g.timely, g.early} {
 		if s.count > 0 {
 			r.kept = append(r.kept, s)
@@ -136,9 +136,9 @@ func (r *Recent) Evict() bool {
 	return true
 }
 
-// Sizes returns the bytes of the active generation, of the frozen ones, and of the released ones.
+// Sizes returns the bytes of the active memtable, of the frozen ones, and of the released ones.
 func (r *Recent) Sizes() (active, frozen, kept int64) {
-	for _, g := range r.generations[:len(r.generations)-1] {
+	for _, g := range r.memtables[:len(r.memtables)-1] {
 		frozen += g.size()
 	}
 	for _, s := range r.kept {
@@ -149,7 +149,7 @@ func (r *Recent) Sizes() (active, frozen, kept int64) {
 
 // Free gives back all memory. r must not be used again.
 func (r *Recent) Free() {
-	for len(r.generations) > 0 {
+	for len(r.memtables) > 0 {
 		r.Release()
 	}
 	r.FreeCache()

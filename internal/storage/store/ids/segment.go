@@ -154,25 +154,25 @@ func (s *segment) appendRuns(runs []run) []run {
 	return runs
 }
 
-// Generation is the IDs recorded between two flushes. Once frozen it may be read by any goroutine.
-type Generation struct {
+// Memtable is the IDs recorded between two flushes. Once frozen it may be read by any goroutine.
+type Memtable struct {
 	// early has the IDs from clocks that run ahead. They stay in memory longer than the others.
 	timely, early *segment
 }
 
-func (g *Generation) size() int64 { return g.timely.size() + g.early.size() }
+func (g *Memtable) size() int64 { return g.timely.size() + g.early.size() }
 
 // Timely returns how many IDs were not ahead of the head's clock, and the newest time among them.
-func (g *Generation) Timely() (count int, newest Millis) { return g.timely.count, g.timely.newest }
+func (g *Memtable) Timely() (count int, newest Millis) { return g.timely.count, g.timely.newest }
 
-// Sorted is a generation's records, in the order of their times.
+// Sorted is a memtable's records, in the order of their times.
 type Sorted struct {
 	pool *arena.Pool
 	runs []run
 }
 
 // Sort orders the records.
-func (g *Generation) Sort() Sorted {
+func (g *Memtable) Sort() Sorted {
 	runs := g.early.appendRuns(g.timely.appendRuns(nil))
 	slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(a.at, b.at) })
 	return Sorted{g.timely.pool, runs}

@@ -34,10 +34,10 @@ func timeAfter(verdict []byte, count int, v *wire.Value) ids.Millis {
 	return first
 }
 
-// TimesOfFence returns the time of a loss, of a trace's call or of a stand-in's ID. The others are zero.
+// TimesOfFence returns the time of a loss, of a trace's call or of a marker's ID. The others are zero.
 func TimesOfFence(v *wire.Value) (lost, traced, copied ids.Millis) {
 	return timeAfter(LossVerdict, 1, v), timeAfter(TraceVerdict, 2, v), CopiedIn(v)
 }
 
-// IsTimedFence reports whether a value is a loss, a named ID's trace or a stand-in.
+// IsTimedFence reports whether a value is a loss, a named ID's trace or a marker.
 func IsTimedFence(v *wire.Value) bool { return cmp.Or(TimesOfFence(v)) != 0 }

@@ -6,7 +6,7 @@ import (
 	"example.com/catena/internal/storage/store/ids"
 )
 
-// RaiseEarliest is the record of a time before which all the calls began that no mark turns away for good: see ids.State.
+// RaiseEarliest is the record of a time before which all the calls began that no remnant turns away for good: see ids.State.
 type RaiseEarliest struct{ At ids.Millis }
 
 func (*RaiseEarliest) kind() recordKind { return kindEarliest }
@@ -31,7 +31,7 @@ func (m *Meta) EarliestAt(level release.Level) ids.Millis {
 }
 
 // EarliestAfter returns the earliest call for rows that were written at a level. Below level 3 an ID or its
-// mark could go without raising that, so it must be past every call that had begun. At level 0 none went, and there is no time.
+// remnant could go without raising that, so it must be past every call that had begun. At level 0 none went, and there is no time.
 func (c Carried) EarliestAfter(level release.Level) ids.Millis {
 	if level >= release.Level3 || c.Time == 0 {
 		return c.Earliest

@@ -8,7 +8,7 @@ import (
 // brought is what another cluster's rows ask of the shard that takes them, from a backup or from an archive alike.
 type brought struct {
 	needs release.Level
-	// These are the least that the meta's must be, so that calls look for the marks and the stand-ins.
+	// These are the least that the meta's must be, so that calls look for the remnants and the markers.
 	earliest, copied ids.Millis
 }
 

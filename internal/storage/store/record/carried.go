@@ -21,7 +21,7 @@ type Carried struct {
 	Inherited wire.Version `json:"-"`
 	// Resumed is when IDs could last end again after a pause. A backup needs none, since its restore is such a pause.
 	Resumed ids.Millis `json:"-"`
-	// Copied is past every stand-in's time. A backup needs none, since its restore finds it in the rows.
+	// Copied is past every marker's time. A backup needs none, since its restore finds it in the rows.
 	Copied ids.Millis `json:"-"`
 	// Lost is the time of a loss of which the rows may lack traces: see Gaps.Unsure.
 	Lost ids.Millis `json:"lost_before_ms,omitzero"`

@@ -34,7 +34,7 @@ type RecordDescription struct {
 
 // IsFence reports whether a row among the IDs is no call's outcome, but the store's own means to turn late attempts away.
 func (r *Row) IsFence() bool {
-	return r.IsMark() || r.IsTombstone() || IsTimedFence(&r.Value) || bytes.HasPrefix(r.Value.Bytes, TraceVerdict)
+	return r.IsRemnant() || r.IsTombstone() || IsTimedFence(&r.Value) || bytes.HasPrefix(r.Value.Bytes, TraceVerdict)
 }
 
 // Describe lists a payload.

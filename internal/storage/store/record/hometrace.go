@@ -43,13 +43,13 @@ func (p *GuestPart) Adoption(answer *wire.Outcome, now ids.Millis, window time.D
 		return &wire.Request{Kind: wire.KindAdoptID, Partition: p.Home, Name: name, Verdict: &row, Began: int64(now)}
 	}
 	if !p.Named {
-		if row := standInAt(ids.TimeOf(p.ID), window, MayHaveApplied, p.ID); ids.Millis(row.Deadline) > now {
-			return adopt(StandInName(p.Home, p.ID), row)
+		if row := markerAt(ids.TimeOf(p.ID), window, MayHaveApplied, p.ID); ids.Millis(row.Deadline) > now {
+			return adopt(MarkerName(p.Home, p.ID), row)
 		}
 		return nil
 	}
 	life := cross.Life{Began: answer.Counters[0], End: answer.Counters[1]}
-	if life.Began == 0 && p.Applied+ids.MarkLife < now {
+	if life.Began == 0 && p.Applied+ids.RemnantLife < now {
 		return nil
 	} else if life.Began == 0 {
 		// No trace ends so soon, so the part is from level 1, which left none.

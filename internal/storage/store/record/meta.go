@@ -40,7 +40,7 @@ type Meta struct {
 	Locks     lockHistory
 	// Resumed is the time of the last thaw or restore, from level 2 on.
 	Resumed ids.Millis
-	// Copied is past the time of every expiring ID that has a stand-in, from level 2 on.
+	// Copied is past the time of every expiring ID that has a marker, from level 2 on.
 	Copied ids.Millis
 	// Lost is zero until a forced recovery at level 2.
 	Lost Loss

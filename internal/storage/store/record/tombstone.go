@@ -11,7 +11,7 @@ import (
 )
 
 // The verdict of an expiring ID can be neither changed nor removed. So the restore of a partition leaves a tombstone for
-// each whose commit it has undone, and the ID no longer answers that it was applied. Like a mark, that is a row among the named IDs.
+// each whose commit it has undone, and the ID no longer answers that it was applied. Like a remnant, that is a row among the named IDs.
 
 // tombstoneSlack is for how long a tombstone outlasts its ID's window.
 const tombstoneSlack = ids.Millis(time.Hour / time.Millisecond)
@@ -19,10 +19,10 @@ const tombstoneSlack = ids.Millis(time.Hour / time.Millisecond)
 // tombstoneVerdict is one that no call leaves.
 var tombstoneVerdict = AppendVerdict(nil, &wire.Request{Kind: wire.KindUpdate}, &wire.Outcome{Status: wire.TooOld, Reason: wire.ReasonCancelled})
 
-// IsTombstone reports whether the row of a named ID with this value is one, or a stand-in.
+// IsTombstone reports whether the row of a named ID with this value is one, or a marker.
 func IsTombstone(v *wire.Value) bool { return bytes.HasPrefix(v.Bytes, tombstoneVerdict) }
 
-// IsTombstone reports whether the row is a tombstone or a stand-in.
+// IsTombstone reports whether the row is a tombstone or a marker.
 func (r *Row) IsTombstone() bool { return r.Kind == NamedIDRow && IsTombstone(&r.Value) }
 
 // Undoable reports whether a verdict is that of a commit which the restore of its partition can undo as a whole.
@@ -43,7 +43,7 @@ func tombstoneAt(at ids.Millis, window time.Duration) wire.Value {
 }
 
 // ForWindow returns a row among the named IDs as a cluster with this window must keep it.
-// The end of a tombstone or stand-in takes the whole shard's edge past its ID, so it must not come inside that window.
+// The end of a tombstone or marker takes the whole shard's edge past its ID, so it must not come inside that window.
 func ForWindow(row wire.Value, window time.Duration) wire.Value {
 	if at, _ := TimeOfTombstone(&row); IsTombstone(&row) {
 		row.Deadline = max(row.Deadline, wire.Deadline(tombstoneEnd(at, window)))

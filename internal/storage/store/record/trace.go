@@ -45,7 +45,7 @@ func LifeIn(held *cross.Hold) cross.Life {
 func NamedTrace(life cross.Life) wire.Value {
 	value := wire.Value{Kind: wire.Bytes, Bytes: appendUvarints(bytes.Clone(TraceVerdict), uint64(life.Began), uint64(life.End))}
 	if life.End != 0 {
-		value.Deadline = min(wire.Deadline(life.End+max(life.End-life.Began, int64(ids.MarkLife))), wire.MaxDeadline)
+		value.Deadline = min(wire.Deadline(life.End+max(life.End-life.Began, int64(ids.RemnantLife))), wire.MaxDeadline)
 	}
 	return value
 }

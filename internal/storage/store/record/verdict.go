@@ -152,7 +152,7 @@ func isWhole(verdict *wire.Value) bool {
 	for o.Decode(&d); o.Status == wire.Applied && d.More(); {
 		new(wire.Value).Decode(&d)
 	}
-	return IsMark(verdict) || IsTimedFence(verdict) || d.Err() == nil && !d.More() && (o.Status == wire.Applied || o.Status == wire.Refused)
+	return IsRemnant(verdict) || IsTimedFence(verdict) || d.Err() == nil && !d.More() && (o.Status == wire.Applied || o.Status == wire.Refused)
 }
 
 // OutcomeIn returns the encoded outcome of a verdict.

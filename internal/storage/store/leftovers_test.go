@@ -28,7 +28,7 @@ func TestARetryNeverGetsTheOutcomeOfALaterCall(t *testing.T) {
 	check(t, broken)
 }
 
-func TestAMarkThatIsImportedWithoutItsIDBarsNoNewCall(t *testing.T) {
+func TestARemnantThatIsImportedWithoutItsIDBarsNoNewCall(t *testing.T) {
 	from, r := expiringReplica(t), expiringReplica(t)
 	from.outcome(namedAt(from, 24*time.Hour))
 	r.outcome(namedAt(r, 10*time.Second))

@@ -7,13 +7,13 @@ import (
 )
 
 // JoinIDs returns what the copy of a partition writes for a row among the named IDs whose name has a row already.
-// That is missing if the present one stays. Two marks turn away the calls of both, and of two traces or stand-ins the later counts.
+// That is missing if the present one stays. Two remnants turn away the calls of both, and of two traces or markers the later counts.
 // An applied outcome replaces a refusal.
 func JoinIDs(copied, present *wire.Value) wire.Value {
-	switch m := MarkIn(copied).Join(MarkIn(present)); {
-	case IsMark(copied) && m != MarkIn(copied):
-		return MarkValueAt(m, max(LevelOfID(copied), LevelOfID(present)))
-	case IsMark(copied), BarsMore(copied, present), beganInTrace(copied) > beganInTrace(present):
+	switch m := RemnantIn(copied).Join(RemnantIn(present)); {
+	case IsRemnant(copied) && m != RemnantIn(copied):
+		return RemnantValueAt(m, max(LevelOfID(copied), LevelOfID(present)))
+	case IsRemnant(copied), BarsMore(copied, present), beganInTrace(copied) > beganInTrace(present):
 		return *copied
 	case Overrules(copied, present):
 		return InPlaceOfRefusal(*copied, present.Deadline)
@@ -41,7 +41,7 @@ func InPlaceOfRefusal(applied wire.Value, end wire.Deadline) wire.Value {
 
 // Contradicts reports whether the present row of a named ID has another outcome than the copied one.
 func Contradicts(copied, present *wire.Value) bool {
-	isOutcome := copied.Kind != wire.Missing && !IsMark(copied) && !IsTombstone(copied) && !IsTimedFence(copied) && !bytes.HasPrefix(copied.Bytes, TraceVerdict)
+	isOutcome := copied.Kind != wire.Missing && !IsRemnant(copied) && !IsTombstone(copied) && !IsTimedFence(copied) && !bytes.HasPrefix(copied.Bytes, TraceVerdict)
 	return isOutcome && !IsSameUse(present.Bytes, copied.Bytes)
 }
 

@@ -13,11 +13,13 @@ import (
 	"example.com/catena/internal/storage/store/record"
 )
 
-func TestAForgottenIDTurnsAwayItsOwnAttemptsAndNoOthers(t *testing.T) { outliveAMark(t, false) }
+func TestAForgottenIDTurnsAwayItsOwnAttemptsAndNoOthers(t *testing.T) { outliveARemnant(t, false) }
 
-func TestAMarkThatAResolveHasRenewedStopsUndatedCallsForGood(t *testing.T) { outliveAMark(t, true) }
+func TestARemnantThatAResolveHasRenewedStopsUndatedCallsForGood(t *testing.T) {
+	outliveARemnant(t, true)
+}
 
-func outliveAMark(t *testing.T, resolves bool) {
+func outliveARemnant(t *testing.T, resolves bool) {
 	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
 	began := r.clock.Wall.UnixMilli()
 	attempt := func(name string, began int64, undated bool) *wire.Request {
@@ -52,13 +54,13 @@ func outliveAMark(t *testing.T, resolves bool) {
 		r.wait(5 * time.Hour)
 	}
 	r.sweepAll()
-	gets(wire.TooOld, "an attempt that outlasts the mark", first)
+	gets(wire.TooOld, "an attempt that outlasts the remnant", first)
 	if resolves {
 		gets(wire.TooOld, "an attempt with no time, which may be one that was resolved", attempt("order", 0, false))
 		gets(wire.Applied, "a new call", attempt("order", r.clock.Wall.UnixMilli(), false))
 		return
 	}
-	gets(wire.Conflict, "a peek at the mark", &wire.Request{Kind: wire.KindPeek, Partition: first.Partition, Name: record.MarkName(first.Name)})
+	gets(wire.Conflict, "a peek at the remnant", &wire.Request{Kind: wire.KindPeek, Partition: first.Partition, Name: record.RemnantName(first.Name)})
 	gets(wire.Applied, "a new call with no time", attempt("order", 0, false))
 }
 
@@ -192,13 +194,13 @@ func TestAResolveStopsACallThatHasTakenTheTimeOfAnEarlierOne(t *testing.T) {
 	}
 }
 
-func TestAnExportOfTheLastReleaseGetsTheMarksOfLevel2(t *testing.T) {
+func TestAnExportOfTheLastReleaseGetsTheRemnantsOfLevel2(t *testing.T) {
 	r := expiringReplica(t)
 	r.payAndForget(namedAt(r, 0), func() {})
 	c, found := r.Capture(), false
-	note := func(row *record.Row, _ engine.Cursor) error { found = found || row.IsMark(); return nil }
+	note := func(row *record.Row, _ engine.Cursor) error { found = found || row.IsRemnant(); return nil }
 	check(t, c.Scan(engine.Selection{KeysOnly: true, Named: true}, engine.Cursor{}, engine.Visitor{Record: note, Interrupt: func() {}}))
 	if check(t, c.Discard()); !found {
-		t.Error("it has no mark")
+		t.Error("it has no remnant")
 	}
 }

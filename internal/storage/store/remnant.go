@@ -9,21 +9,21 @@ import (
 	"example.com/catena/internal/storage/store/record"
 )
 
-// markNames returns the rows that may have a mark for the request's name.
-func (r *request) markNames(m *record.Meta) [][]byte {
-	if m.Earliest != 0 && min(r.beganFrom(m.Time), m.Time-ids.MarkLife) < m.Earliest {
-		return [][]byte{record.MarkName(r.Name), record.Level1MarkName(r.Partition, r.Name), record.MarkName(nil)}
+// remnantNames returns the rows that may have a remnant for the request's name.
+func (r *request) remnantNames(m *record.Meta) [][]byte {
+	if m.Earliest != 0 && min(r.beganFrom(m.Time), m.Time-ids.RemnantLife) < m.Earliest {
+		return [][]byte{record.RemnantName(r.Name), record.Level1RemnantName(r.Partition, r.Name), record.RemnantName(nil)}
 	}
-	return [][]byte{record.MarkName(r.Name)}
+	return [][]byte{record.RemnantName(r.Name)}
 }
 
-func (x *callExecution) markOf(r *request) (m ids.Mark, _ error) {
-	for _, name := range r.markNames(&x.overlay.Meta) {
+func (x *callExecution) remnantOf(r *request) (m ids.Remnant, _ error) {
+	for _, name := range r.remnantNames(&x.overlay.Meta) {
 		var row wire.Value
 		if err := x.view.get(new(x.view.partition.Key(record.SpaceNamed, name)), true, &row); err != nil {
 			return m, err
 		}
-		m = m.Join(record.MarkIn(&row))
+		m = m.Join(record.RemnantIn(&row))
 	}
 	return m, nil
 }
@@ -39,17 +39,17 @@ func (x *execution) fenceID(partition, name []byte, listed ids.Millis, forGood b
 	if forGood {
 		m.Until = ids.Never
 	}
-	x.log(&record.NamedID{Partition: partition, Name: record.MarkName(name), Verdict: record.MarkValue(m)})
+	x.log(&record.NamedID{Partition: partition, Name: record.RemnantName(name), Verdict: record.RemnantValue(m)})
 }
 
-func (x *callExecution) addMark(r *request, m ids.Mark) {
-	if m = m.Join(r.mark); m != r.mark {
-		x.log(&record.NamedID{Partition: r.Partition, Name: record.MarkName(r.Name), Verdict: record.MarkValue(m)})
+func (x *callExecution) addRemnant(r *request, m ids.Remnant) {
+	if m = m.Join(r.remnant); m != r.remnant {
+		x.log(&record.NamedID{Partition: r.Partition, Name: record.RemnantName(r.Name), Verdict: record.RemnantValue(m)})
 	}
 }
 
-// adoptMark joins another cluster's mark with the row that has its name.
-func (x *callExecution) adoptMark(r *request, row *wire.Value) error {
+// adoptRemnant joins another cluster's remnant with the row that has its name.
+func (x *callExecution) adoptRemnant(r *request, row *wire.Value) error {
 	earliest := record.EarliestIn(r.Verdict)
 	if earliest > x.shardTime()+2*ids.MostAhead {
 		return errors.New("it was forgotten at a time that is over a minute ahead of this cluster's clocks")
@@ -58,8 +58,8 @@ func (x *callExecution) adoptMark(r *request, row *wire.Value) error {
 		return err
 	}
 	x.leaveBehind(earliest)
-	if m := record.MarkIn(row).Join(record.MarkIn(r.Verdict)); m != record.MarkIn(row) {
-		x.log(&record.NamedID{Partition: r.Partition, Name: r.Name, Verdict: record.MarkValueAt(m, record.LevelOfID(r.Verdict))})
+	if m := record.RemnantIn(row).Join(record.RemnantIn(r.Verdict)); m != record.RemnantIn(row) {
+		x.log(&record.NamedID{Partition: r.Partition, Name: r.Name, Verdict: record.RemnantValueAt(m, record.LevelOfID(r.Verdict))})
 	}
 	return nil
 }

@@ -20,12 +20,12 @@ func (r *replica) answersWarmAndCold(request *wire.Request, status wire.Status) 
 	}
 }
 
-func TestAStandInBarsOnlyAnIDWithoutAVerdict(t *testing.T) {
+func TestAMarkerBarsOnlyAnIDWithoutAVerdict(t *testing.T) {
 	r, a, b := withFiveGold(t)
 	known, copied := commitAt(r.clock.Wall, 100, add("gems", 1)), commitAt(r.clock.Wall, 101, add("gold", 100))
 	r.outcome(known)
-	a.undo(record.StandIn(known.Partition, known.Expiring[:], nil, r.clock.Window))
-	b.undo(record.StandIn(copied.Partition, copied.Expiring[:], nil, r.clock.Window))
+	a.undo(record.Marker(known.Partition, known.Expiring[:], nil, r.clock.Window))
+	b.undo(record.Marker(copied.Partition, copied.Expiring[:], nil, r.clock.Window))
 	r.answersWarmAndCold(copied, wire.TooOld)
 	r.answersWarmAndCold(&wire.Request{Kind: wire.KindResolve, Partition: copied.Partition, Expiring: copied.Expiring}, wire.TooOld)
 	r.answersWarmAndCold(known, wire.Applied)
@@ -35,10 +35,10 @@ func TestAStandInBarsOnlyAnIDWithoutAVerdict(t *testing.T) {
 	r.wantGold(5)
 }
 
-func TestAnIDDoesNotOutlastItsStandIn(t *testing.T) {
+func TestAnIDDoesNotOutlastItsMarker(t *testing.T) {
 	r, a, _ := withFiveGold(t)
 	copied := commitAt(r.clock.Wall, 100, add("gold", 100))
-	row := record.StandIn(copied.Partition, copied.Expiring[:], nil, r.clock.Window)
+	row := record.Marker(copied.Partition, copied.Expiring[:], nil, r.clock.Window)
 	a.undo(row)
 	// As after a restore into a cluster with a longer window.
 	r.clock.Window, r.clock.Wall = 1000*time.Hour, time.UnixMilli(int64(row.Value.Deadline)).Add(time.Minute)
@@ -47,10 +47,10 @@ func TestAnIDDoesNotOutlastItsStandIn(t *testing.T) {
 	r.wantGold(5)
 }
 
-func TestAStandInBarsAnIDFromFarAhead(t *testing.T) {
+func TestAMarkerBarsAnIDFromFarAhead(t *testing.T) {
 	r, a, _ := withFiveGold(t)
 	ahead := commitAt(r.clock.Wall.Add(5*time.Minute), 100, add("gold", 100))
-	row := record.StandIn(ahead.Partition, ahead.Expiring[:], nil, r.clock.Window)
+	row := record.Marker(ahead.Partition, ahead.Expiring[:], nil, r.clock.Window)
 	a.undo(row)
 	r.clock.Wall = r.clock.Wall.Add(5 * time.Minute)
 	r.chill()
@@ -61,15 +61,15 @@ func TestAStandInBarsAnIDFromFarAhead(t *testing.T) {
 	restored := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
 	restored.commitRecords(&record.BeginRestore{Backup: "b"}, &record.LoadRows{Backup: "b", Rows: (&record.Row{Kind: record.NamedIDRow, Partition: ahead.Partition, Name: row.Key, Value: row.Value}).Append(nil)})
 	if restored.applied.Copied != r.applied.Copied {
-		t.Errorf("after a restore, calls look for stand-ins up to %d, and not %d", restored.applied.Copied, r.applied.Copied)
+		t.Errorf("after a restore, calls look for markers up to %d, and not %d", restored.applied.Copied, r.applied.Copied)
 	}
 }
 
-func TestOneStandInBarsAllIDsBeforeAnEdge(t *testing.T) {
+func TestOneMarkerBarsAllIDsBeforeAnEdge(t *testing.T) {
 	r, a, _ := withFiveGold(t)
 	edge := r.clock.Wall.Add(-time.Second)
 	expired := commitAt(edge.Add(-time.Millisecond), 100, add("gold", 100))
-	a.undo(record.StandInBefore(expired.Partition, record.ClockAt(edge), r.clock.Window))
+	a.undo(record.MarkerBefore(expired.Partition, record.ClockAt(edge), r.clock.Window))
 	r.answersWarmAndCold(expired, wire.TooOld)
 	r.answersWarmAndCold(commitAt(edge, 101, add("gems", 1)), wire.Applied)
 	r.wantGold(5)
