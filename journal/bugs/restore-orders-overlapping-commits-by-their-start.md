@@ -8,7 +8,7 @@
 
 **What still holds.** Such commits overlap, so neither caller can have acted on the other's answer. The restore has whole commits, each with all that were answered or read before it was sent.
 
-**Open.** Only a part of the second option was built.
+**Not guaranteed.** The guarantees now say so. Only a part of the second option was built.
 
 | Option | Why not |
 |---|---|
@@ -22,6 +22,4 @@ No change to the archive or the restore alone can cure it. A read leaves no reco
 - That test has one replica. Any other member may not have received the slow entry yet, so the bug would stay while its test passed. The head's confirmation would have to carry the end of its log, which is a message of level 2.
 - Every read would wait for all the shard's writes under way, and stop while any member's disk stalls. That cost was not measured.
 
-So a fix is left to try.
-
-**Test.** `TestTheTimesOfCommitsAgreeWithTheOrderThatReadsHaveSeen`, marked as a known bug.
+**Test.** `TestARestoreAmidOverlappingCommitsGivesWhatAPowerCutCouldHaveLeft` checks what is promised instead.

@@ -144,6 +144,7 @@ func TestARestoreAmidOverlappingCommitsGivesWhatAPowerCutCouldHaveLeft(t *testin
 		one, err := old.timedCommit(partitions[shard])
 		commits[shard] = append(commits[shard], one)
 		counts[shard].Add(1)
+		time.Sleep(5 * time.Millisecond) // more would only slow the restores
 		return err
 	})
 	for shard := range counts {
