@@ -33,6 +33,8 @@ The rule counts witnesses, and not absent nodes. "All but one" would let one nod
 
 A model tester broke the first version: a node stored the old service's layout from its first map, so a second restart erased the only evidence. A run now stores a layout only from inside an open chain, and by then the service has recorded the doubt for every shard that restarted.
 
+The next tester paused a member, let it be replaced, and took only the service back. The sleeper passed for a survivor, which needs no witness, and its shard served stale reads. So the rule has lost that exemption: a chain without its witnesses takes no new members, whoever is running. The price is a `recover --without` if two members of a chain are gone just as the whole service restarts.
+
 `doubtFormerOwners` was to go, and stays: it still closes a source if the witnesses had all missed the move.
 
 ## A word names a history

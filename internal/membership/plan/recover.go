@@ -226,7 +226,7 @@ type piece struct {
 	tip cluster.Position
 	// damaged says that only its log can be used, and old that the node has shown more before.
 	damaged, old bool
-	// survivor is set for a member of the last open epoch that has its disk, and has not restarted since.
+	// survivor is set for a member of the last open epoch that has its disk, and has not restarted since, in a chain that has its witnesses.
 	survivor bool
 }
 
@@ -276,7 +276,7 @@ func (j *recoverer) tally(s *shard) *tally {
 		default:
 			c := s.pieceOf(n, holdings)
 			if i >= 0 && c.sound() && n.hasDisk(r.LastOpen[i].Run) && !r.Unsure {
-				c.survivor = n.Peer == r.LastOpen[i].Peer
+				c.survivor = n.Peer == r.LastOpen[i].Peer && !j.unwitnessed(s)
 				t.disks, t.survivor = append(t.disks, c), t.survivor || c.survivor
 			}
 			if t.pieces = append(t.pieces, c); n.usable() {

@@ -361,7 +361,7 @@ func TestAStepAsideLeavesNoOpeningOfTheHistoryInItsRift(t *testing.T) {
 	}
 }
 
-// The member that is left may have been cut off since the members' folders were copied.
+// The members that are left may have been cut off since the service's folders were copied.
 func TestARestartedServiceStepsAsideOnlyIfAMemberIsUnheard(t *testing.T) {
 	for _, heard := range []bool{false, true} {
 		w := newWorld(t, 5, 5, 1, Options{})
@@ -370,8 +370,9 @@ func TestARestartedServiceStepsAsideOnlyIfAMemberIsUnheard(t *testing.T) {
 		w.commit(w.planner.Restarted(), nil)
 		if heard {
 			w.run(time.Second)
+			w.kill(chain[1])
 		}
-		w.kill(chain[:2]...)
+		w.kill(chain[0])
 		w.await(time.Minute, "a new epoch", func() bool { return w.config(0).Epoch > before.Epoch })
 		if c := w.config(0); (c.Epoch == before.Epoch+1) != heard || (c.Era == before.Era) != heard {
 			t.Errorf("with all members heard (%v), epoch %d is followed by epoch %d in era %d", heard, before.Epoch, c.Epoch, c.Era)

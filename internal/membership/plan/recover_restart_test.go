@@ -101,3 +101,22 @@ func TestADisputeOutlastsTheFolderThatShowedIt(t *testing.T) {
 	w.await(time.Minute, "the other shard opens", func() bool { return w.config(1).Open })
 	w.want(w.config(1).Doubt != 0, "it has opened without a survey")
 }
+
+func TestOneRunningMemberDoesNotVouchForARestartedService(t *testing.T) {
+	for _, witnessReturns := range []bool{true, false} {
+		w, ours, _ := twoChains(t)
+		w.kill(ours[:2]...)
+		w.elect()
+		w.commit(w.planner.Restarted(), nil)
+		w.run(time.Minute)
+		e := w.planner.Status.Explain(0)
+		w.want(!e.Available && len(e.RecoversWithout) == 2, "the shard does not wait for a second member: %+v", e)
+		if witnessReturns {
+			w.startAll(ours[0])
+		} else {
+			w.commit(w.planner.Commands.RecoverWithout([]string{string(ours[0].Node), string(ours[1].Node)}))
+		}
+		w.await(time.Minute, "the shard opens", func() bool { return w.config(0).Open })
+		w.want(w.state.Shard(0).ForcedAt == 0 == witnessReturns, "it was forced at %d", w.state.Shard(0).ForcedAt)
+	}
+}

@@ -173,7 +173,7 @@ func (j *repairer) repair(s *shard) {
 
 // replace deals with a chain that has a fault.
 func (j *repairer) replace(s *shard, t *triage) {
-	if !t.hasFull(s) && s.record.LastOpenMembers() != nil {
+	if (!t.hasFull(s) || j.unwitnessed(s)) && s.record.LastOpenMembers() != nil {
 		j.giveUp(s, t)
 		return
 	}
@@ -219,7 +219,7 @@ func (j *repairer) bypass(s *shard, t *triage) {
 		}
 		with.of[i], rest.of[i] = sound, failed
 	}
-	if !rest.hasFull(s) {
+	if !rest.hasFull(s) || j.unwitnessed(s) {
 		return
 	}
 	wanted := j.compose(s, &with)

@@ -67,3 +67,7 @@ func (v *view) missingWitnesses(r *state.ShardRecord) (absent []*node) {
 	}
 	return absent
 }
+
+// unwitnessed reports whether a member that has kept running proves nothing yet. It may have slept through its
+// removal by a later state of the service.
+func (v *view) unwitnessed(s *shard) bool { return len(v.missingWitnesses(s.record)) > 0 }
