@@ -32,6 +32,20 @@ The bookmark is a file name and no record, since a record or a file's content co
 
 The node remembers the last failed read of each file. While a sealed shard asks for its copy, it repeats those past the page cache, and starts again once one works. Reloading one replica in place would spare the other shards a failover, but it would be a second way to begin a copy, and no help for the log. A node with a chain to copy from never restarts.
 
+## A shard that goes on meanwhile
+
+The first design dropped, when it took the files up, whatever a newer table lacked. A model tester ran `accept-loss` during the errors, and 30 of 30 acknowledged writes ended in no file, with no alarm. The table may drop entries only because the service has looked at the copy first, and it had looked at an empty one.
+
+| Option | Verdict |
+|---|---|
+| Keep such a node out of any shard that has had a forced recovery | Simple. But one bad sector then needs an operator for ever after, and with no spare node `accept-loss` has nowhere to go on |
+| Set the entries aside, always with an alarm | An uncommitted end that any new epoch drops would raise one |
+| Set them aside, name the last write, and let the service test it against the rifts | Chosen. It is the test that any copy gets, only later |
+
+A database cannot wait like that, since a snapshot replaces it. With a readable log, the log says how far the database went. With neither readable nothing does, so there the first option applies.
+
+The same tester closed a shard for good with a torn value and errors on the drafts. The partial read showed the entry behind the tear, the whole read rightly did not, and the service took the folder for an older copy. A node now registers as unread, and what it shows then is not held against it later.
+
 ## What it costs
 
 After a thin pool was full, ext4 answers `EIO` for a value that was never written, until it is mounted again. That looks exactly like an acknowledged value on storage that is away. If all members have one, the shard now waits for the remount. The earlier rule opened it at once, and lost the write in the other case.

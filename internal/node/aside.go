@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"iter"
 	"os"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/replication/replica"
 )
 
 // asideFiles lists the files of writes that were set aside. A registration must not wait for the disk, and an
@@ -50,6 +52,15 @@ func (a *asideFiles) look() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.found, a.reported = found, a.reported[covered:]
+}
+
+// setAside is wal.Options.SetAside.
+func (n *node) setAside(file cluster.AsideFile, entries iter.Seq2[cluster.Entry, error]) error {
+	err := replica.WriteAside(n.storeFS, n.folder.AsideDir(), file.Shard, file.Name(), entries)
+	if err == nil {
+		n.logger.Warn("the log can be read again, and entries that the shard has gone on without are set aside", "shard", file.Shard, "file", file.Name())
+	}
+	return err
 }
 
 func watchAside(ctx context.Context, dir string) *asideFiles {

@@ -177,11 +177,12 @@ func (n *node) start(ctx context.Context) error {
 	n.stores.LimitFiles(n.space.LargestTable)
 	go n.budget.keep(ctx, n.stores, n.memory)
 	aside := watchAside(ctx, n.folder.AsideDir())
+	_, unread := n.log.Unread()
 	n.agent = agent.New(agent.Options{
 		Network: &n.Network, Addresses: n.Membership, Binding: n.folder.Binding(), Bind: n.folder.Bind, Memos: n.log.Memos, Memory: n.folder, Levels: n.folder,
 		Registration: cluster.Registration{
 			Peer: n.self, Address: n.Advertise, Rack: n.Rack, Host: n.Host, PID: os.Getpid(), Dir: n.Dir, Release: release.Name(), Runs: runs,
-			Removed: n.folder.Removed(),
+			Unread: unread, Removed: n.folder.Removed(),
 		},
 		StoreRemoved: n.folder.StoreRemoved, ShardCounts: func() cluster.ShardCounts { return n.shardCounts },
 		AsideFiles: aside.list, Health: n.currentHealth, TryDisk: n.tryDisk, OnMap: n.onMap, Logger: n.logger,
@@ -251,7 +252,8 @@ func (n *node) openDisk() (runs []cluster.RunID, err error) {
 	}
 	n.log, err = wal.Open(wal.Options{
 		FS: n.logFS, Dir: n.folder.LogDir(), Rounds: n.rounds, TakeSpare: n.space.Spares.Take, Scheduler: n.scheduler,
-		SizeCap: n.budget.logCap, FlushAfter: n.budget.flushAfter, FirstSegment: n.budget.firstSegment, LastRun: n.folder.LastRun(), Fatal: n.fatal,
+		SetAside: n.setAside,
+		SizeCap:  n.budget.logCap, FlushAfter: n.budget.flushAfter, FirstSegment: n.budget.firstSegment, LastRun: n.folder.LastRun(), Fatal: n.fatal,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)

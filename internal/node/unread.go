@@ -11,7 +11,8 @@ import (
 )
 
 // A read that fails leaves no verdict on the disk, so a start has everything that can be read by then. A running node
-// does without it, and is rebuilt from its chains. Only a shard that has no chain left needs the node to start again.
+// does without it, and is rebuilt from its chains. It must start again only for a shard that has no chain left, or to look
+// for writes that a forced recovery has left out.
 
 // ErrStartAgain says that the node has stopped cleanly, and that the caller must start it in a new process.
 var ErrStartAgain = errors.New("the node must start again, since its disk can be read again")
@@ -39,8 +40,9 @@ func (n *node) watchUnread(ctx context.Context) {
 		}
 		// A recovery that needs nothing of this node is over by the second look.
 		waits := n.isAwaited(m, unread)
-		if waited && waits && (n.logFS.ReadsAgain(wal.Uncached{}) || n.storeFS.ReadsAgain(wal.Uncached{})) {
-			n.logger.Warn("reads that had failed work again, and a shard waits for them; starting again")
+		awaited, unjudged := waited && waits, unread && slices.ContainsFunc(m.Shards, wasForced)
+		if (awaited || unjudged) && n.logFS.ReadsAgain(wal.Uncached{}) || awaited && n.storeFS.ReadsAgain(wal.Uncached{}) {
+			n.logger.Warn("reads that had failed work again, and a shard may lack what they hold; starting again")
 			n.startAgain.Raise()
 			return
 		}
@@ -66,9 +68,11 @@ func (n *node) isAwaited(m *cluster.Map, unread bool) bool {
 func doesWithout(m *cluster.Map, self cluster.Peer) bool {
 	earlier := func(p cluster.Member) bool { return p.Node == self.Node && p.Peer != self }
 	return m.Nodes[self.Node].Run == self.Run && len(m.Shards) > 0 && !slices.ContainsFunc(m.Shards, func(c *cluster.Config) bool {
-		return !c.Whole(m.Settings.Replicas) || c.LostIn > 0 || c.Asks(self.Node) || slices.ContainsFunc(c.Members, earlier)
+		return !c.Whole(m.Settings.Replicas) || wasForced(c) || c.Asks(self.Node) || slices.ContainsFunc(c.Members, earlier)
 	})
 }
+
+func wasForced(c *cluster.Config) bool { return c.LostIn > 0 }
 
 func (n *node) giveUpUnread(through cluster.RunID) error {
 	if err := n.folder.ForgetRuns(through); err != nil {

@@ -19,6 +19,8 @@ type Registration struct {
 	Knows release.Level `json:",omitzero"`
 	// Runs lists the runs whose writes the folder still has, this one included.
 	Runs []RunID
+	// Unread says that the start could not read all of the log. A later one may show more of any shard, or less.
+	Unread bool `json:",omitempty"`
 
 	// The rest says what the node knows of the cluster, at the time of registering.
 	Binding Binding

@@ -61,7 +61,9 @@ func (j *keeper) alarmForFiles(s *shard) {
 	for _, n := range slices.Concat(j.lookUp(s.record.Aside), s.filedBy) {
 		stands := func(file cluster.AsideFile) bool {
 			covers := func(d state.Dismissal) bool { return d.Node == n.Node && file.Epoch <= d.Through }
-			return file.Shard == s.id && !slices.ContainsFunc(s.record.Dismissed, covers)
+			// Entries that lie in no rift are in the history, or have never committed.
+			leftOut := file.Write == cluster.Position{} || s.record.Rifts.Around(file.Write) != nil
+			return file.Shard == s.id && leftOut && !slices.ContainsFunc(s.record.Dismissed, covers)
 		}
 		switch alarmed := slices.Contains(s.record.Aside, n.Node); {
 		case alarmed && n.gone():

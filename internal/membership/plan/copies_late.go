@@ -10,6 +10,8 @@ import (
 // A node is late while its copy may have writes that lie in a rift. It joins no chain of the shard and keeps
 // the copy, until its holdings show that it has none. If it has, it stays late under an alarm.
 
+const unseenCopy = "it could read neither its log nor its database, which may have writes that a recovery left out"
+
 // passRun lets in the copy that this run has shown.
 func passRun(r *state.ShardRecord, peer cluster.Peer) {
 	r.Config.Late = slices.DeleteFunc(slices.Clone(r.Config.Late), func(name cluster.NodeName) bool { return name == peer.Node })
@@ -32,8 +34,16 @@ func (j *keeper) checkLate(s *shard) {
 		}
 		alarm := s.record.AlarmOf(n.Node)
 		switch write, rift := s.record.Rifts.LeftOut(holdings); {
+		case rift == nil && alarm == nil && s.record.Config.LostIn > 0 && n.Unread && s.damaged(n):
+			// The log keeps what it could not read, but a joiner's snapshot would replace the database unseen.
+			j.edit(s, func(r *state.ShardRecord) { r.RaiseAlarm(state.Alarm{Peer: n.Peer, Reason: unseenCopy}) })
 		case rift == nil && alarm == nil:
 			j.edit(s, func(r *state.ShardRecord) { passRun(r, n.Peer) })
+		case rift == nil && alarm.Reason == unseenCopy && !alarm.Unwanted && !n.Unread && n.hasDisk(alarm.Run):
+			j.edit(s, func(r *state.ShardRecord) {
+				r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a state.Alarm) bool { return a.Node == n.Node })
+				passRun(r, n.Peer)
+			})
 		case rift == nil || alarm != nil && alarm.Write == write:
 		case !s.missedByAssembly(n, write):
 			j.edit(s, func(r *state.ShardRecord) { r.RaiseAlarm(leftOutAlarm(n.Peer, write, rift)) })

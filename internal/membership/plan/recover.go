@@ -138,7 +138,7 @@ func assign(r *state.ShardRecord, a *cluster.Assembly, t *tally) {
 		beginEra(r)
 	}
 	for _, c := range t.pieces {
-		if _, rift := r.Rifts.LeftOut(c.Holdings); rift != nil {
+		if _, rift := r.Rifts.LeftOut(c.Holdings); rift != nil || c.damaged && c.from.Unread {
 			r.MakeLate(c.from.Node)
 		} else if !r.Alarmed(c.from.Node) {
 			passRun(r, c.from.Peer)

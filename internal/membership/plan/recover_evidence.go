@@ -41,7 +41,12 @@ func (j *recoverer) keepEvidence(s *shard) {
 		if committed := later(c.Committed, c.Database); committed.Compare(e.Committed) > 0 {
 			e.Committed, news = committed, true
 		}
-		if now := c.sighting(); indexOf(s.record.LastOpen, n.Node) >= 0 && compareSighting(&e, now) > 0 {
+		i := indexOf(s.record.LastOpen, n.Node)
+		// A log that is read in part cannot tell where its torn end begins, so the whole of it may rightly show less.
+		if i < 0 || n.Unread && !n.hasDisk(s.record.LastOpen[i].Run) {
+			continue
+		}
+		if now := c.sighting(); compareSighting(&e, now) > 0 {
 			others := slices.DeleteFunc(slices.Clone(e.Shown), func(old state.Sighting) bool { return old.Node == n.Node })
 			e.Shown, news = append(others, now), true
 		}

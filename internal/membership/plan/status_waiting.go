@@ -44,7 +44,7 @@ func (j *Status) explainKept(s *shard, e *Explanation) {
 		if !slices.Contains(e.KeptBy, name) {
 			e.KeptBy = append(e.KeptBy, name)
 		}
-		e.note("%s has set aside writes that lay behind a hole in its log, and which may have been acknowledged", name)
+		e.note("%s has set aside writes that the shard has gone on without, and which may have been acknowledged", name)
 	}
 	switch r := s.record; {
 	case r.AcceptLoss:

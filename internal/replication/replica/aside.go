@@ -71,11 +71,16 @@ func holds(log ShardLog, seq cluster.Seq) bool {
 }
 
 func (s *realStores) SetAside(shard cluster.ShardID, name string, entries iter.Seq2[cluster.Entry, error]) error {
-	if err := durable.MakeDir(s.FS, s.AsideDir); err != nil {
+	return WriteAside(s.FS, s.AsideDir, shard, name, entries)
+}
+
+// WriteAside durably makes a file of a shard's entries in dir, or none if they end in an error.
+func WriteAside(fs vfs.FS, dir string, shard cluster.ShardID, name string, entries iter.Seq2[cluster.Entry, error]) error {
+	if err := durable.MakeDir(fs, dir); err != nil {
 		return err
 	}
-	temp := s.FS.PathJoin(s.AsideDir, fmt.Sprint(shard, durable.TempSuffix))
-	f, err := s.FS.Create(temp, vfs.WriteCategoryUnspecified)
+	temp := fs.PathJoin(dir, fmt.Sprint(shard, durable.TempSuffix))
+	f, err := fs.Create(temp, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -83,12 +88,12 @@ func (s *realStores) SetAside(shard cluster.ShardID, name string, entries iter.S
 		err = f.Sync()
 	}
 	if err := errors.Join(err, f.Close()); err != nil {
-		return errors.Join(err, s.FS.Remove(temp))
+		return errors.Join(err, fs.Remove(temp))
 	}
-	if err := s.FS.Rename(temp, s.FS.PathJoin(s.AsideDir, name)); err != nil {
+	if err := fs.Rename(temp, fs.PathJoin(dir, name)); err != nil {
 		return err
 	}
-	return durable.SyncDir(s.FS, s.AsideDir)
+	return durable.SyncDir(fs, dir)
 }
 
 // writeEntries follows docs/formats-log.md.

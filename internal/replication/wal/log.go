@@ -29,6 +29,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,7 +64,7 @@ const (
 	MostAtOnce = maxBacklog - CrowdedAt - maxBacklog/16
 )
 
-// Options configure a log. All but TakeSpare, Scheduler, FirstSegment and LastRun are required.
+// Options configure a log. All but TakeSpare, Scheduler, FirstSegment, LastRun and SetAside are required.
 type Options struct {
 	FS  vfs.FS
 	Dir string
@@ -82,6 +83,9 @@ type Options struct {
 	FlushAfter int64
 	// LastRun is the node's last run before this one. See Unread.
 	LastRun cluster.RunID
+	// SetAside durably stores the entries that a start has taken up, and that their shard has gone on without.
+	// It returns any error among them. Only Open calls it, and fails if it needs it and has none.
+	SetAside func(cluster.AsideFile, iter.Seq2[cluster.Entry, error]) error
 	// Fatal is called once, on a goroutine of its own, if the log cannot go
 	// on. Nothing is retried, and no ticket is synced afterwards.
 	Fatal func(error)
@@ -91,6 +95,7 @@ type Options struct {
 type Log struct {
 	folder
 	takeSpare func(string, int64) int64
+	setAside  func(cluster.AsideFile, iter.Seq2[cluster.Entry, error]) error
 	sizeCap   int64
 	// firstSize is firstSegmentSize, or Options.FirstSegment if that is less.
 	firstSize int64
@@ -164,13 +169,16 @@ func Open(o Options) (*Log, error) {
 	if o.TakeSpare == nil {
 		o.TakeSpare = func(string, int64) int64 { return 0 }
 	}
+	if o.SetAside == nil {
+		o.SetAside = func(cluster.AsideFile, iter.Seq2[cluster.Entry, error]) error { return errors.ErrUnsupported }
+	}
 	if o.Scheduler == nil {
 		o.Scheduler = background.NewScheduler()
 	}
 	// A spill holds this much of a segment in memory.
 	segmentSize := max(min(o.SizeCap/32, o.FlushAfter/4, maxSegmentSize), blockSize)
 	l := &Log{
-		folder: folder{o.FS, o.Dir}, takeSpare: o.TakeSpare, sizeCap: o.SizeCap, mostUnflushed: o.FlushAfter, fatal: o.Fatal,
+		folder: folder{o.FS, o.Dir}, takeSpare: o.TakeSpare, setAside: o.SetAside, sizeCap: o.SizeCap, mostUnflushed: o.FlushAfter, fatal: o.Fatal,
 		segmentSize: uint32(roundUp(int(segmentSize), blockSize)),
 		shards:      map[cluster.ShardID]*Shard{},
 		drafts:      drafts{all: map[draftID]bool{}, lent: map[draftID]bool{}, writing: make(chan struct{}, mostExtensions)},

@@ -29,12 +29,22 @@ func (s *Shard) Losses() (losses []Loss) {
 
 // sift reads a run again whose read has failed, in ever smaller parts, and returns the entries that fail even alone.
 // So a bad entry takes no readable one with it, and an error that has passed takes none at all.
-func (l *Log) sift(id cluster.ShardID, failed run) (losses []Loss, _ error) {
+func (l *Log) sift(id cluster.ShardID, failed run) ([]Loss, error) {
+	return l.siftTo(id, failed, func(cluster.Entry) bool { return true })
+}
+
+// siftTo also hands the other entries to visit, until that returns false.
+func (l *Log) siftTo(id cluster.ShardID, failed run, visit func(cluster.Entry) bool) (losses []Loss, _ error) {
 	for budget := chunkSize; failed.First <= failed.Last; {
 		source := l.newReader(failed.file)
-		read, _, err := readRun(source, id, failed, budget, nil, func(record) struct{} { return struct{}{} })
+		read, _, err := readRun(source, id, failed, budget, nil, func(rec record) cluster.Entry { return rec.Entry })
 		switch err = errors.Join(err, source.close()); {
 		case err == nil:
+			for _, e := range read {
+				if !visit(e) {
+					return nil, nil
+				}
+			}
 			failed.First, budget = failed.First+cluster.Seq(len(read)), min(max(2*budget, headerSize), chunkSize)
 		case !errors.Is(err, ErrDamaged):
 			return nil, err

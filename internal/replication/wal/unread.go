@@ -104,6 +104,12 @@ func (l *Log) recoverAll(found []*file, lastRun cluster.RunID) (state *checkpoin
 			return nil, 0, nil, err
 		}
 		if !unread {
+			err = l.setAsideLeftOut(old, state, b.run)
+			if unread = errors.Is(err, errUnreadable); err != nil && !unread {
+				return nil, 0, nil, err
+			}
+		}
+		if !unread {
 			state.takeUp(old)
 			// The files may be gone altogether.
 			state.damaged = state.damaged || len(before) == 0
@@ -185,7 +191,7 @@ func (c *checkpoint) takeUp(old *checkpoint) {
 // goOnWith applies what a shard has done while h could not be read. Until it takes a newer table, it can only have made promises.
 func (h *holdings) goOnWith(later *holdings) {
 	promised := max(h.history.Promised, later.history.Promised)
-	if later.history.Table.Newest() > h.history.Table.Newest() {
+	if later.supersedes(h) {
 		h.setHistory(later.history)
 		for _, r := range later.index {
 			h.index.put(r)
