@@ -88,7 +88,8 @@ func (l *Log) valuesSyncedToLocked() place {
 func (l *Log) awaitValues(p place) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if p.before(l.valuesSyncedToLocked()) {
+	// Nothing is being written while a start recovers.
+	if l.filling == nil || p.before(l.valuesSyncedToLocked()) {
 		return nil
 	}
 	return l.awaitLocked(l.ticket)

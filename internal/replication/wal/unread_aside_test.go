@@ -21,7 +21,7 @@ func TestEntriesThatANewerTableLacksAreSetAsideBeforeTheyGo(t *testing.T) {
 	l.Shard(0).SaveHistory(cluster.History{Promised: 1, Table: cluster.EpochTable{{Epoch: 1, Seq: 1}}})
 	for seq := cluster.Seq(1); seq <= 9; seq++ {
 		want = append(want, entryAt(0, cluster.Position{Epoch: 1, Seq: seq}))
-		l.Shard(0).Append(want[seq-1])
+		l.Shard(0).AppendDrafting(want[seq-1], valuesAt(0, want[seq-1].Position))
 	}
 	must(t, l.Close())
 	o := testOptions(failing(mem, 0, math.MaxInt64), nil)
