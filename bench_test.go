@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // benchClient talks to five fake nodes with 16 shards. They run in this

@@ -1,6 +1,6 @@
 package catena
 
-import "example.com/catena/internal/base/wire"
+import "example.com/catena/internal/base/protocol/wire"
 
 // body is what a Txn and a Query have in common. The operations are kept encoded.
 type body struct {

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"example.com/catena/internal/base/prefetch"
-	"example.com/catena/internal/base/recycle"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/cpu/prefetch"
+	"example.com/catena/internal/base/memory/recycle"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/dispatch"
 )
 

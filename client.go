@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/seeds"
-	"example.com/catena/internal/base/setting"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/seeds"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/text/setting"
 	"example.com/catena/internal/dispatch"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Commit runs t and returns its result if it was applied, or else an *Error.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 type countedDials struct {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // MaxTTL is the longest lifetime of a key: 100 years.

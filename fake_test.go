@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/seeds"
-	"example.com/catena/internal/base/testport"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/net/seeds"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/check/testport"
 )
 
 // fakeCluster is nodes that serve a map, and leave each call to the test.

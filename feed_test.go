@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 func TestAFeedLeavesAConnectionThatHasDied(t *testing.T) {

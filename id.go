@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // ID makes a write take effect once, however often and from wherever it is

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Outcome is how a call ended.

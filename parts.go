@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // restores knows the histories of the partitions that have been restored. A feed decodes its pages on several goroutines.

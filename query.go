@@ -3,7 +3,7 @@ package catena
 import (
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Query is a list of gets and scans, which Read answers from

@@ -8,7 +8,7 @@ import (
 	"math"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Read answers q from one linearizable snapshot. It retries as Commit does.

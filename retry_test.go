@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 func TestWritesGoToTheHeadAndReadsToTheTail(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 func (f *fakeCluster) rename(id cluster.ID) {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // spelled lists the guards and operations of a request that has arrived, each as PARTITION:KEY.

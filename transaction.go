@@ -4,8 +4,8 @@ import (
 	"time"
 	"unsafe"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Transaction is what one commit did to one partition, as a Feed gives it.

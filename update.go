@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/wire"
 )
 
 // Update runs fn as a serializable transaction whose home is a partition, and runs it

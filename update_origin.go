@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // origin says how a run's changes produce a key's value: from the stored value

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Run is one run of an Update function. Its reads see one consistent state,

@@ -3,7 +3,7 @@ package catena
 import (
 	"slices"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // guard gives b, which has none, the guards of all that has been read.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // A page of a run's scan has at most leastPage keys, or one in pageShare of those before it.

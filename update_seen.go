@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // seen is the stored data that a run has read in one partition, and the guards that revalidate it.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 var errTooPoor = errors.New("too poor")

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 )
 
 // narrow is a network whose connections take only part of what is offered without waiting.

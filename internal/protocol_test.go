@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/group"
 	"example.com/catena/internal/membership/state"

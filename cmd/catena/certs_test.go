@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/certs"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/certs"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/check/testcluster"
 )
 

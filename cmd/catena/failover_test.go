@@ -10,7 +10,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/bench"
 )

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/check/testcluster"
 )
 

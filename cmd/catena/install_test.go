@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/catena/internal/base/certs"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/certs"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )

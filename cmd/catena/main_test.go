@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/certs"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/certs"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/diskuse"
 	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/files/diskuse"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )

@@ -15,8 +15,8 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/catena/api"
-	"example.com/catena/internal/base/certs"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/certs"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/check/testcluster"
 )
 

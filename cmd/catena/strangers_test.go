@@ -20,10 +20,10 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/seeds"
-	"example.com/catena/internal/base/testport"
+	"example.com/catena/internal/base/net/seeds"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/check/testport"
 	"example.com/catena/internal/cli/launch"
 )
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // WithAccess counts the shards that have this access.

@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/seeds"
+	"example.com/catena/internal/base/net/seeds"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/transport"
 )
 
 // The operator's calls. Each is a POST of a Request as JSON, and is answered

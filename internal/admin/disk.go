@@ -7,8 +7,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Disk is the disk of a node's data folder, as the node last described it. The zero value is unknown.

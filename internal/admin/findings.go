@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Condition sums a shard up. A higher one is worse.

@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"strings"
 
-	"example.com/catena/internal/base/seeds"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/seeds"
+	"example.com/catena/internal/base/net/transport"
 )
 
 const maxRequest = 16 << 10

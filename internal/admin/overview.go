@@ -10,9 +10,9 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.com/catena/internal/admin/heat"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/files/quota"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/base/quota"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 const (

@@ -1,6 +1,6 @@
 package admin
 
-import "example.com/catena/internal/base/cluster"
+import "example.com/catena/internal/base/protocol/cluster"
 
 // Owners is as cluster.Map.Owners, but makes its table anew at each call.
 func (s *Status) Owners() cluster.Owners {

@@ -7,8 +7,8 @@ import (
 	"iter"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/seeds"
+	"example.com/catena/internal/base/net/seeds"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // attempt makes a request at an address, for the cluster with that ID, and says whether the result is final.

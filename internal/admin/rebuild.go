@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // RebuildNeed describes a membership service that orders nothing, because the nodes know more than it does.

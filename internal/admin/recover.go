@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // RecoverWithout lets whatever waits for these nodes, racks or addresses of members go on

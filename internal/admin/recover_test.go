@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 func TestTheOfferedCommandNamesWhatTheShardsWaitFor(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 // Upgrade describes a cluster's way to a higher level.

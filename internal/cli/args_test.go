@@ -7,7 +7,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"example.com/catena/internal/base/shell"
+	"example.com/catena/internal/base/text/shell"
 )
 
 func TestNegativeNumbersAreArguments(t *testing.T) {

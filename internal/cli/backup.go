@@ -16,7 +16,7 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/take"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/base/text/bytesize"
 )
 
 // targetFlags are embedded in backup and restore.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"example.com/catena/internal/base/certs"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/certs"
+	"example.com/catena/internal/base/net/transport"
 )
 
 type certsCommand struct {

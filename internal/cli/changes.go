@@ -15,11 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/cores"
-	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/cpu/cores"
+	"example.com/catena/internal/base/files/durable"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/dispatch/consume"
 	"example.com/catena/internal/gateway"
 )

@@ -12,10 +12,10 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/setting"
-	"example.com/catena/internal/base/shell"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/text/setting"
+	"example.com/catena/internal/base/text/shell"
 )
 
 // clusterFlags are embedded in each command that talks to a cluster.

@@ -14,7 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"example.com/catena/internal/base/fault"
-	"example.com/catena/internal/base/setting"
+	"example.com/catena/internal/base/text/setting"
 )
 
 // ignoredVariables start with CATENA_, and are neither settings nor near to one.

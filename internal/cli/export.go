@@ -15,8 +15,8 @@ import (
 	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/jsonl"
 	"example.com/catena/internal/backup/namedids"
-	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 // onePartition refuses a --partition that is empty, as from an unset variable, rather than take it for all.

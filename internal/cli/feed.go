@@ -12,8 +12,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.com/catena/internal/backup/control"
-	"example.com/catena/internal/base/bytesize"
-	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/text/bytesize"
 )
 
 const (

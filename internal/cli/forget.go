@@ -8,9 +8,9 @@ import (
 
 	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/namedids"
-	"example.com/catena/internal/base/progress"
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/text/progress"
 	"example.com/catena/internal/dispatch"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/sleep"
 )
 

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/shell"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/text/shell"
 )
 
 // nodeArgs name a node of a cluster.

@@ -13,9 +13,9 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/admin/partitions"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/shell"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/base/text/shell"
 )
 
 type partitionsCommand struct {

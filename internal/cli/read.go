@@ -10,7 +10,7 @@ import (
 	"strconv"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/shell"
+	"example.com/catena/internal/base/text/shell"
 	"example.com/catena/internal/gateway"
 )
 

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/shell"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/text/shell"
 )
 
 type recoverCommand struct {

@@ -9,9 +9,9 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/shell"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/text/shell"
 	"example.com/catena/internal/replication/reshard"
 )
 

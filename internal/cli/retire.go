@@ -7,7 +7,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/admin/retire"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 type retireCommand struct {

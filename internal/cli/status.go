@@ -10,8 +10,8 @@ import (
 	"text/tabwriter"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/shell"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/text/shell"
 )
 
 type statusCommand struct {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/seeds"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/seeds"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 func TestTheStatusOfALargeSoundClusterNamesClosedPartitionsAndOldHolds(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 func TestAnUpgradesExitCodeSaysWhetherThereIsAWayBack(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"runtime"
 
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 type versionCommand struct{}

@@ -9,7 +9,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 func wholeStatus(nodes int) *admin.Status {

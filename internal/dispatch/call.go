@@ -6,8 +6,8 @@ import (
 	"errors"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Call is one request on its way. From the time it is accepted it belongs to one lane

@@ -11,10 +11,10 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
 )
 
 // Detouring is the Network of a client inside a node. No repair of a chain mends a dead link between

@@ -9,8 +9,8 @@ import (
 	"net/http/httptrace"
 	"time"
 
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
 )
 
 // crowded is a bubble whose node has a door.

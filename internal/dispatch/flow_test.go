@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // traffic offers a lane calls, and plays a node that answers so many of them each

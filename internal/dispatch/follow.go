@@ -1,8 +1,8 @@
 package dispatch
 
 import (
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // A call follows quickHops answers of "moved" at once, which covers a stale map and the usual handover.

@@ -3,7 +3,7 @@ package dispatch
 import (
 	"sync/atomic"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Gets share the connection of small writes, and so their packets. Only the node knows how long an answer is.

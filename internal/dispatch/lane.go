@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/cpu/prefetch"
 	"example.com/catena/internal/base/fair"
-	"example.com/catena/internal/base/prefetch"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // lane holds one class of one shard's calls, which all go to one node. The

@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/base/wake"
-	"example.com/catena/internal/base/wire"
 )
 
 // class splits a node's traffic over connections, so that a large value,

@@ -9,9 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // byHand is a bubble whose connections the test serves, and whose client reserves memory as a gateway's does.

@@ -14,9 +14,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // poller fetches the map. Each poll runs on its own and asks a node that has

@@ -6,9 +6,9 @@ import (
 	"encoding/binary"
 	"sync/atomic"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // informant is an open connection of small writes, on which the poller can ask for the map. That costs a node

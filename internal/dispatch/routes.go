@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // routes is one version of the cluster's map, with the lanes, which later versions

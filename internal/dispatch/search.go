@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/seeds"
+	"example.com/catena/internal/base/net/seeds"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // search is the poller's questions to the seeds. It gives the client its cluster

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
 )
 
 // lateNode answers each call after a time that the test changes, unless it is large.

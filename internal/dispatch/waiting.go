@@ -1,10 +1,10 @@
 package dispatch
 
 import (
+	"example.com/catena/internal/base/cpu/prefetch"
 	"example.com/catena/internal/base/fair"
-	"example.com/catena/internal/base/prefetch"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/base/ring"
-	"example.com/catena/internal/base/wire"
 )
 
 // A lane that is full of the calls of fewer than fewPartitions still takes, and sends, quietCalls bytes for another.

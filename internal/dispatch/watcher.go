@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/base/prefetch"
+	"example.com/catena/internal/base/cpu/prefetch"
 )
 
 // watcher is the client's clock. It ticks the lanes that have calls, which ends

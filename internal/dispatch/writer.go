@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/base/prefetch"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/cpu/prefetch"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // writer is the sending half of a link. Its mutex is held by whoever writes:

@@ -22,8 +22,8 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/transport"
 )
 
 const goodCall = `{"commit":{"partition":"p","id":"i","ops":[{"key":"k","add":1}]}}`

@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/catena/api"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 )
 
 // The port is small, so that some tens of calls fill it. On a slow machine the stall shows before they have.

@@ -14,10 +14,10 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/dispatch/consume"
 )
 

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"example.com/catena/api"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/dispatch/consume"
 )
 

@@ -18,7 +18,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/memory/ledger"
 )
 
 func TestCompressedSavesAreChargedByTheirSize(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // checkCluster names the node's cluster in each response, and refuses a call

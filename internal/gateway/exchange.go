@@ -10,7 +10,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/wake"
 )
 

@@ -15,9 +15,9 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // floor is that of a node with 256 MiB.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/fair"
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/dispatch"
 )
 

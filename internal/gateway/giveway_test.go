@@ -12,7 +12,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 )
 
 // hugeSave needs the overdraft of a ledger with smallFloor.

@@ -16,7 +16,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/memory/ledger"
 )
 
 func post(h http.Handler, kind, encoding string, body io.Reader) *httptest.ResponseRecorder {

@@ -10,11 +10,11 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fair"
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // A call holds its memory until its shard answers, so a shard that does not would take all that there is. The gateway

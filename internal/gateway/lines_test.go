@@ -13,8 +13,8 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 func TestAStalledShardHoldsUpNoOtherOnAStream(t *testing.T) {

@@ -18,11 +18,11 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/seeds"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/seeds"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // testNode is a gateway in front of two shards. One answers at once, but for a few partitions, and the other never does.

@@ -16,7 +16,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/memory/ledger"
 )
 
 // Of saves of this size, a ledger with smallFloor has room for three single ones, or two on a stream.

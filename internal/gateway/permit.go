@@ -9,8 +9,8 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/catena/api"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // request is that of a commit, a read or a resolve.

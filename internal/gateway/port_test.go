@@ -11,7 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/catena/api"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 )
 
 func TestAStreamOfSmallCallsOpensWhileLargeOnesHaveAllTheirMemory(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 var errNoID = invalid(errors.New("a write needs an id or an expiring_id"))

@@ -9,7 +9,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // CommitResponse converts what the client's Commit or Resolve returned. The

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/catena/api"
-	"example.com/catena/internal/base/knownbug"
+	"example.com/catena/internal/check/knownbug"
 )
 
 func TestASaveOnASlowLinkDoesNotGiveWay(t *testing.T) {

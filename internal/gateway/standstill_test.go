@@ -12,8 +12,8 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/knownbug"
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/check/knownbug"
 )
 
 // No shard has more than its first calls.

@@ -10,8 +10,8 @@ import (
 	"connectrpc.com/connect"
 
 	"example.com/catena/api"
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/wake"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/state"
 )

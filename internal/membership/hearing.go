@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/group"

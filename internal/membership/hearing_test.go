@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/membership/group"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/mesh"
 )
 

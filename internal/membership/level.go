@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/membership/plan"
 	"example.com/catena/internal/membership/state"
 )

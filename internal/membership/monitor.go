@@ -7,7 +7,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/admin/monitor"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // standing returns whether the member leads, and the version of its map.

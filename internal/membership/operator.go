@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/membership/group"
 	"example.com/catena/internal/membership/plan"
 	"example.com/catena/internal/membership/state"

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/setting"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/text/setting"
 	"example.com/catena/internal/membership/plan"
 	"example.com/catena/internal/membership/state"
 )

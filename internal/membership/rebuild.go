@@ -4,8 +4,8 @@ import (
 	"errors"
 	"net/http"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/membership/state"
 )
 

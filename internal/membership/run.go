@@ -23,7 +23,7 @@ import (
 	"example.com/catena/internal/admin/retire"
 	"example.com/catena/internal/admin/statuspage"
 	"example.com/catena/internal/base/fault/faultfs"
-	"example.com/catena/internal/base/seeds"
+	"example.com/catena/internal/base/net/seeds"
 	"example.com/catena/internal/membership/feed"
 )
 

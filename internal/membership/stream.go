@@ -7,9 +7,9 @@ import (
 	"net/http"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fault"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/membership/feed"
 	"example.com/catena/internal/membership/group"

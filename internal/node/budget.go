@@ -7,10 +7,10 @@ import (
 	"runtime/debug"
 	"time"
 
-	"example.com/catena/internal/base/buffer"
-	"example.com/catena/internal/base/bytesize"
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/memory/buffer"
+	"example.com/catena/internal/base/memory/ledger"
 	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/text/bytesize"
 )
 
 // budget divides --memory.

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/base/text/bytesize"
 )
 
 func TestTheHeapGivesWayToMemoryOutsideIt(t *testing.T) {

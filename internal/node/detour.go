@@ -7,9 +7,9 @@ import (
 	"net/http"
 	"net/url"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // detourPath leads another node's gateway to the client protocol of the node that it names.

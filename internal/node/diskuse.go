@@ -13,8 +13,8 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup/serve"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/diskuse"
+	"example.com/catena/internal/base/files/diskuse"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/spares"
 	"example.com/catena/internal/storage/store/engine"

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/transport"
 )
 
 type Inside = inside

@@ -6,8 +6,8 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store/record"
 )
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin/monitor"
-	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/protocol/changes"
 	"example.com/catena/internal/replication/feedserver"
 )
 

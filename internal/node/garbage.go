@@ -4,8 +4,8 @@ import (
 	"context"
 	"runtime/debug"
 
-	"example.com/catena/internal/base/bytesize"
 	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/text/bytesize"
 )
 
 // These are the garbage that a heap may have, in percent of its live size. It is mostly short-lived buffers, so much of it

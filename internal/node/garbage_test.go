@@ -3,7 +3,7 @@ package node
 import (
 	"testing"
 
-	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/base/text/bytesize"
 )
 
 func TestASmallHeapHasGarbageByItsBudget(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"net"
 	"net/http"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/changes"
 )
 
 // insidePrefix leads to the clients' paths as a server of the cluster.

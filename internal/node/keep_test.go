@@ -6,9 +6,9 @@ import (
 	"runtime/debug"
 	"testing"
 
-	"example.com/catena/internal/base/buffer"
-	"example.com/catena/internal/base/bytesize"
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/memory/buffer"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/text/bytesize"
 )
 
 type fittedTables struct{ limit, room int64 }

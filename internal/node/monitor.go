@@ -11,8 +11,8 @@ import (
 	"example.com/catena/internal/admin/monitor"
 	"example.com/catena/internal/admin/partitions"
 	"example.com/catena/internal/admin/statuspage"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/feedserver"
 	"example.com/catena/internal/storage/diskmeter"
 )

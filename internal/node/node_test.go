@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/base/rounds"
+	"example.com/catena/internal/base/cpu/rounds"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/folder"

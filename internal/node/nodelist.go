@@ -4,7 +4,7 @@ import (
 	"maps"
 	"sync"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // nodeList notes when the cluster's nodes, or their addresses, have changed.

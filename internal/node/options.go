@@ -11,10 +11,10 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/pbnjay/memory"
 
-	"example.com/catena/internal/base/bytesize"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/setting"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/text/bytesize"
+	"example.com/catena/internal/base/text/setting"
 )
 
 // Options are the flags of `catena node`.

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin/monitor"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/cores"
+	"example.com/catena/internal/base/cpu/cores"
 	"example.com/catena/internal/base/gauge"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // paceEvery is the period of one reading.

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"example.com/catena/internal/admin/partitions"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 func (n *node) weigh(ctx context.Context, shard cluster.ShardID, named [][]byte, most int) ([]partitions.Size, error) {

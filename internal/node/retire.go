@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/admin/retire"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 func (n *node) retireRoutes(mux *http.ServeMux) *retire.Promise {

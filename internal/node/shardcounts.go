@@ -1,7 +1,7 @@
 package node
 
 import (
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store/record"
 )
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin/monitor"
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fault/faultfs"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/spares"

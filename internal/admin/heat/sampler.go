@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 const (

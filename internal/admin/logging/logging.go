@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 )
 
 // Options are a server's flags for its log.

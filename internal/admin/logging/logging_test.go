@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 )
 
 func TestAFloodIsCutAndCountedAndHidesNothingElse(t *testing.T) {

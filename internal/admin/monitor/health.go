@@ -11,8 +11,8 @@ import (
 	"connectrpc.com/grpchealth"
 
 	"example.com/catena/api"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/transport"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"example.com/catena/internal/admin/logging"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/base/transport"
 )
 
 // The paths. Those under /debug/ need the admin role, the metrics any role, and the health checks none.

@@ -13,7 +13,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin/monitor"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/check/testcluster"
 )
 

@@ -16,7 +16,7 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/admin/monitor"
 	"example.com/catena/internal/base/fault"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli"
 	"example.com/catena/internal/cli/bench"

@@ -13,9 +13,9 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/admin/heat"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/files/quota"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/base/quota"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // A node that takes longer is passed over. Weighing may wait for a flush, and for others who ask.

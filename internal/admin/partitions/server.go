@@ -10,8 +10,8 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/admin/heat"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 const (

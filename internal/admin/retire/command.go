@@ -16,11 +16,11 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/net/seeds"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/base/seeds"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/transport"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/admin/monitor"
-	"example.com/catena/internal/base/seeds"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/seeds"
+	"example.com/catena/internal/base/net/transport"
 )
 
 // Both paths take a POST of a Record. A retired server answers with its own, and any server may refuse with 409.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // large has 120 nodes and 600 shards. The rack r3 is down, and each chain has a joiner.

@@ -12,8 +12,8 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/admin/heat"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/shell"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/text/shell"
 )
 
 // How many rows a table shows, unless all are asked for.

@@ -12,10 +12,10 @@ import (
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/backup/retry"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/transport"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/backup/retry"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/storage/store/record"
 )
 

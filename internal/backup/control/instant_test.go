@@ -12,7 +12,7 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/format"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/store/engine"

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // ErrNoLocks is for a head whose answer lacks the shard's locks.

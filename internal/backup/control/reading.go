@@ -14,10 +14,10 @@ import (
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/base/progress"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/text/progress"
 	"example.com/catena/internal/storage/store/record"
 )
 

@@ -16,11 +16,11 @@ import (
 
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/owned"
+	"example.com/catena/internal/base/files/owned"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/storage/store/feed"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // ArchiveInfo is the content of ArchiveFile. Each entry repeats it, so that no time depends on that one file.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"example.com/catena/internal/backup/retry"
-	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/protocol/changes"
 )
 
 // ProveRemains is prove for records that have been replayed already, and so passes over files that were lost since.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"example.com/catena/internal/backup/retry"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // ClosedError says that a standby of the archive has been promoted.

@@ -18,7 +18,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/catena/internal/backup/retry"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/record"
 )
 

@@ -3,7 +3,7 @@ package format
 import (
 	"fmt"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // shardFile names the one file of a shard, in a backup from before PiecedFormat.

@@ -15,9 +15,9 @@ import (
 
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/owned"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/files/owned"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"

@@ -9,9 +9,9 @@ import (
 
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Proof follows a reader through an archive, and shows that its result is a state of the cluster: the entries are

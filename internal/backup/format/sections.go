@@ -14,8 +14,8 @@ import (
 
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/protocol/changes"
 )
 
 // Walk visits the chosen sections of the entries after one, up to the last.

@@ -11,9 +11,9 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/backup/namedids"
-	"example.com/catena/internal/base/progress"
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/base/text/progress"
 	"example.com/catena/internal/storage/store/record"
 )
 

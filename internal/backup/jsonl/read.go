@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"io"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // maxLine fits the largest value, even if each of its bytes is escaped as six.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"unicode/utf16"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/record"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/format"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/dispatch"
 	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/record"

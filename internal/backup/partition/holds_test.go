@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"example.com/catena/internal/backup/format"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/cross"
 )
 

@@ -11,7 +11,7 @@ import (
 	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/backup/retry"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store/record"
 )
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/backup/format"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )

@@ -11,8 +11,8 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup/format"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Undone is a transaction that the restore of a partition has taken back.

@@ -3,8 +3,8 @@ package protocol
 import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/storage/store/feed"
 )
 

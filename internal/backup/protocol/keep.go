@@ -3,7 +3,7 @@ package protocol
 import (
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/retry"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/record"
 )

@@ -9,8 +9,8 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/backup/restore"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )

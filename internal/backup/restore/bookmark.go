@@ -9,7 +9,7 @@ import (
 
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/retry"
-	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/protocol/changes"
 	"example.com/catena/internal/storage/store/record"
 )
 

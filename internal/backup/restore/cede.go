@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/backup/retry"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store/record"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/backup/format"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/storage/store/record"
 )

@@ -7,7 +7,7 @@ import (
 
 	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/protocol"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Loaded counts the records that an unfinished restore has stored.

@@ -7,8 +7,8 @@ import (
 	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/protocol"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // AwaitLeap returns once a partition's shard has logged that its time is ahead.

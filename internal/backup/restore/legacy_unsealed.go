@@ -11,8 +11,8 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/load"
 	"example.com/catena/internal/backup/retry"
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store/record"
 )
 

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )

@@ -6,7 +6,7 @@ import (
 
 	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/protocol"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store/record"
 )
 

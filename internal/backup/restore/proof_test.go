@@ -11,7 +11,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/backup/restore"
-	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/protocol/changes"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )

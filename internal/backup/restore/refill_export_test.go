@@ -10,7 +10,7 @@ import (
 	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/record"
 )

@@ -12,7 +12,7 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/restore"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/cross"

@@ -8,9 +8,9 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup/control"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 // clusterAt connects to a server that has only the status of a cluster at that level.

@@ -12,8 +12,8 @@ import (
 	"example.com/catena/internal/backup/load"
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/backup/retry"
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 )

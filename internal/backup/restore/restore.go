@@ -18,10 +18,10 @@ import (
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/record"
 )

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )

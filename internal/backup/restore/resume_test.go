@@ -17,7 +17,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/backup/restore"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/check/teststore"
 	"example.com/catena/internal/cli/launch"

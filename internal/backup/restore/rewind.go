@@ -13,9 +13,9 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/load"
 	"example.com/catena/internal/backup/protocol"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/progress"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/text/progress"
 	"example.com/catena/internal/storage/store/record"
 )
 

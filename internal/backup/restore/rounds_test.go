@@ -12,8 +12,8 @@ import (
 	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // rereads is a target that calls a function before it reads a section again, as a round does after its staging.

@@ -14,8 +14,8 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/backup/restore"
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/check/teststore"
 	"example.com/catena/internal/cli/launch"

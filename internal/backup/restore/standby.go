@@ -12,10 +12,10 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/load"
 	"example.com/catena/internal/backup/retry"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/storage/store/record"
 )

@@ -7,8 +7,8 @@ import (
 
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/scripted"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/storage/store/record"
 )
 

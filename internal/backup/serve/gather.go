@@ -11,9 +11,9 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/backup/retry"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/store/feed"
 )

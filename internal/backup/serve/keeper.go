@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"example.com/catena/internal/backup/protocol"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/storage/store/engine"
 )
 

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/catena/internal/backup/protocol"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/cores"
-	"example.com/catena/internal/base/quota"
+	"example.com/catena/internal/base/cpu/cores"
+	"example.com/catena/internal/base/files/quota"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/storage/store/engine"
 )

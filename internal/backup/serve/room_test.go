@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 
 	"example.com/catena/internal/backup/protocol"
-	"example.com/catena/internal/base/quota"
+	"example.com/catena/internal/base/files/quota"
 )
 
 func TestAScanBeyondTheLimitWaitsForAnotherToEnd(t *testing.T) {

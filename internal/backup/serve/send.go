@@ -13,8 +13,8 @@ import (
 
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/protocol"
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/record"
 )

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin/monitor"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 )
 
 // auditEvery is how often a call that a command repeats without end is logged.

@@ -19,9 +19,9 @@ import (
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/base/progress"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/text/progress"
 )
 
 // maxCuts is how often a backup starts before it gives up on nodes that lose their cuts.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"example.com/catena/internal/backup/control"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 var (

@@ -15,8 +15,8 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/owned"
+	"example.com/catena/internal/base/files/owned"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
 )
 

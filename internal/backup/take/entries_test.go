@@ -9,7 +9,7 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/backup/scripted"
-	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/protocol/changes"
 )
 
 func TestNoTimeIsOfferedAtWhichALargeValueIsMissing(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Retention says which times an archive can be restored to, and how quickly.

@@ -9,7 +9,7 @@ import (
 
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/protocol"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store/engine"
 )
 

@@ -16,8 +16,8 @@ import (
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/backup/target"
-	"example.com/catena/internal/base/changes"
 	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/base/protocol/changes"
 	"example.com/catena/internal/base/sleep"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/files/durable"
 )
 
 // Folder is a target on this machine.

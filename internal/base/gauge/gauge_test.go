@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 func TestQuickOperationsHideNoLongOne(t *testing.T) {

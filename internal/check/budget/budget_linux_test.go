@@ -14,12 +14,12 @@ import (
 	"time"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/bytesize"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/testsize"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/base/text/bytesize"
 	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/check/testsize"
 	"example.com/catena/internal/cli/launch"
 )
 

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/base/text/bytesize"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli"
 	"example.com/catena/internal/cli/launch"

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/base/text/bytesize"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )

@@ -23,7 +23,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin/monitor"
-	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/base/text/bytesize"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/cli/launch"
 )
 

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/check/promises"
 	"example.com/catena/internal/cli"
 )

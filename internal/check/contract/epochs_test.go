@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/check/testcluster"
 )
 

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // countingNetwork counts the bytes that come on the connections of small writes, and on the others.

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/testsize"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/check/testsize"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/store/record"
 )

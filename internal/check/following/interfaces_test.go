@@ -18,8 +18,8 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/changes"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/dispatch/consume"
 )

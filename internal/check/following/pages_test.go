@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fault"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/dispatch/consume"

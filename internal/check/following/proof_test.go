@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/testsize"
 	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/check/testsize"
 	"example.com/catena/internal/cli/launch"
 )
 

@@ -11,8 +11,8 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup/control"
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/changes"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )

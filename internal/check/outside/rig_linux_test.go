@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/check/testcluster"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/diskuse"
+	"example.com/catena/internal/base/files/diskuse"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/space"

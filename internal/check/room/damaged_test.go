@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/diskuse"
 	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/files/diskuse"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/cli/launch"
 )
 

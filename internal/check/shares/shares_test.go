@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/base/text/bytesize"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // scarLogs has a chain's first members log writes that the next one never gets. The power fails, and a bad

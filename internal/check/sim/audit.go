@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"maps"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn/plain"

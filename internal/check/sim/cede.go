@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"maps"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/storage/store/record"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	server "example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/record"

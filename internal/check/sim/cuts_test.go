@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // part cuts all links between two sets of nodes, until mend.

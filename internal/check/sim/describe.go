@@ -3,7 +3,7 @@ package sim
 import (
 	"fmt"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/chain"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/testsize"
+	"example.com/catena/internal/check/testsize"
 	"example.com/catena/internal/membership/group"
 	"example.com/catena/internal/replication/mesh"
 )

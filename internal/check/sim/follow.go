@@ -3,8 +3,8 @@ package sim
 import (
 	"bytes"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/ids"

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/txn/plain"
 )
 

@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/membership/state"
 	"example.com/catena/internal/storage/store/record"
 )

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/chain"
 	server "example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/replication/wal"

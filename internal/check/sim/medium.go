@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/pairs"
 )

@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // withMemo returns memos, which are in order of shard and never changed, with m in its place.

@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/txn/plain"

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/membership/plan"
 	"example.com/catena/internal/membership/state"
 	server "example.com/catena/internal/replication/replica"

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	server "example.com/catena/internal/replication/replica"
 )
 

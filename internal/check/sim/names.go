@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // In some runs clients use a few names over and over, with IDs that end, while an operator forgets them.

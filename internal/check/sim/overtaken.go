@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // An entry is committed once all members of an open epoch have synced it. Its tail may find that out at any later time,

@@ -5,8 +5,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/membership"
 	"example.com/catena/internal/membership/group"
 	"example.com/catena/internal/membership/plan"

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/chain"
 	server "example.com/catena/internal/replication/replica"

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/catena/internal/base/knownbug"
+	"example.com/catena/internal/check/knownbug"
 )
 
 // Any change to the protocol can give the seed another run, so the bug may not show.

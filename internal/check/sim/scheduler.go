@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	server "example.com/catena/internal/replication/replica"
 )
 

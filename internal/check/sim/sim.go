@@ -22,8 +22,8 @@ import (
 	"runtime/debug"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/store/arena"
 	"example.com/catena/internal/storage/store/feed"

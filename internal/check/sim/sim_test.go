@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/catena/internal/base/testsize"
+	"example.com/catena/internal/check/testsize"
 )
 
 // Most runs keep next to nothing, so by default the collector would take a third of the time. The limit is for the large ones.

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // slowness is a spell in which a node's syncs or packets take longer.

@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // During the faults a disk's state and room are drawn, since they only steer the planner,

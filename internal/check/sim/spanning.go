@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // The clients also trade between partitions. Gold leaves through one mint and arrives through another, so each partition's

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/membership/plan"
 	"example.com/catena/internal/membership/state"
 )

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 // A head is cut off with a successor of the older program, and hears of the upgrade before it hears of the next epoch.

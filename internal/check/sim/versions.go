@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // versions is the truth about those of one shard, in all its histories.

@@ -9,10 +9,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/testsize"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/check/testsize"
 	"example.com/catena/internal/cli/launch"
 )
 

@@ -18,10 +18,10 @@ import (
 	"sync"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/bytesize"
-	"example.com/catena/internal/base/certs"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/certs"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/text/bytesize"
 	"example.com/catena/internal/cli/launch"
 )
 

@@ -3,7 +3,7 @@ package testcluster
 import (
 	"strconv"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // PartitionsByShard returns one partition of each shard, all starting with prefix.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"net"
 
-	"example.com/catena/internal/base/testport"
+	"example.com/catena/internal/check/testport"
 	"example.com/catena/internal/cli/launch"
 )
 

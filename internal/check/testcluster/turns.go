@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/testsize"
+	"example.com/catena/internal/check/testsize"
 )
 
 // Parallel is t.Parallel for a test that starts processes. It also waits for the test's turn.

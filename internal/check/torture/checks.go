@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/check/torture/history"
 	"example.com/catena/internal/check/torture/players"
 	"example.com/catena/internal/replication/verify"

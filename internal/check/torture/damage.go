@@ -15,8 +15,8 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/bytesize"
 	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/text/bytesize"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/check/torture/timeline"
 	"example.com/catena/internal/cli/launch"

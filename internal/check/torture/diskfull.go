@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/bytesize"
-	"example.com/catena/internal/base/diskuse"
 	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/files/diskuse"
+	"example.com/catena/internal/base/text/bytesize"
 	"example.com/catena/internal/cli/launch"
 )
 

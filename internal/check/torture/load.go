@@ -13,8 +13,8 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/bytesize"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/text/bytesize"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/check/torture/timeline"
 	"example.com/catena/internal/cli/bench"

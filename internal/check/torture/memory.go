@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"example.com/catena/internal/admin/monitor"
-	"example.com/catena/internal/base/bytesize"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/text/bytesize"
 )
 
 // profileTimeout bounds the wait for a node that may be frozen or cut off.

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/bytesize"
 	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/text/bytesize"
 	"example.com/catena/internal/cli/launch"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/bytesize"
 	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/text/bytesize"
 	"example.com/catena/internal/check/torture/timeline"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/membership/plan"

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/base/text/bytesize"
 	"example.com/catena/internal/cli/launch"
 )
 

@@ -19,10 +19,10 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/check/torture/players"
 	"example.com/catena/internal/check/torture/timeline"

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/bytesize"
 	"example.com/catena/internal/base/fault"
 	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/text/bytesize"
 	"example.com/catena/internal/check/torture/timeline"
 	"example.com/catena/internal/cli/bench"
 	"example.com/catena/internal/cli/launch"

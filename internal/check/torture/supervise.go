@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/base/text/bytesize"
 )
 
 const restartAfter = 500 * time.Millisecond

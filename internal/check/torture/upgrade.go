@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/bytesize"
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/text/bytesize"
 	"example.com/catena/internal/check/torture/timeline"
 	"example.com/catena/internal/cli/bench"
 	"example.com/catena/internal/cli/launch"

@@ -13,7 +13,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/seeds"
+	"example.com/catena/internal/base/net/seeds"
 )
 
 // gatewayTimeout outlasts the time for which a node keeps trying a call.

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/prefetch"
+	"example.com/catena/internal/base/cpu/prefetch"
 )
 
 // ledger sums the trades that are known to be applied. Sums do not depend on

@@ -11,7 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/prefetch"
+	"example.com/catena/internal/base/cpu/prefetch"
 )
 
 // witness checks reads while writes are in flight. For each key that changes,

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/prefetch"
+	"example.com/catena/internal/base/cpu/prefetch"
 	"example.com/catena/internal/base/wake"
 )
 

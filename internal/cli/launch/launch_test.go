@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/bytesize"
+	"example.com/catena/internal/base/text/bytesize"
 )
 
 func TestAFolderKeepsItsSettings(t *testing.T) {

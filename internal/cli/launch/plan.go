@@ -13,10 +13,10 @@ import (
 	"strconv"
 	"strings"
 
-	"example.com/catena/internal/base/bytesize"
-	"example.com/catena/internal/base/certs"
-	"example.com/catena/internal/base/shell"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/certs"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/text/bytesize"
+	"example.com/catena/internal/base/text/shell"
 )
 
 // Members is the size of the membership service.

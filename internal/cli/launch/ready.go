@@ -9,10 +9,10 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup/control"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/seeds"
+	"example.com/catena/internal/base/net/seeds"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/transport"
 )
 
 // The leader repairs nothing while it describes the shards, so a large cluster is asked less often.

@@ -9,9 +9,9 @@ import (
 	"sort"
 	"strings"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Cursor is how far a consumer has come. Its places are in the order of their ranges, and do not overlap.

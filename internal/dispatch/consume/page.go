@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // pageWait is how long a page keeps its records back for more. The next page asks anew, so a shard that needs longer is in none.

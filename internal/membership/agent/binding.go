@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/membership/feed"
 )
 

@@ -3,7 +3,7 @@ package agent
 import (
 	"maps"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // callsReport has the newest rates of the node's replicas.

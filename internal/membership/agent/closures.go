@@ -1,6 +1,6 @@
 package agent
 
-import "example.com/catena/internal/base/cluster"
+import "example.com/catena/internal/base/protocol/cluster"
 
 // closures are the shards that a halted service has closed. They need not be stored, since it puts no restarted node to work.
 type closures struct {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // The figures of a disk change all the time, and are sent no more often than this.

@@ -3,7 +3,7 @@ package agent
 import (
 	"fmt"
 
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/membership/feed"
 )
 

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/membership/feed"
 )
 

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // mirror is the node's copy of the map. It notes the version of the delta that

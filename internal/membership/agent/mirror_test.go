@@ -9,7 +9,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // history returns one delta for each version from 1, and the map after each.

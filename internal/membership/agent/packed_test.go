@@ -4,8 +4,8 @@ import (
 	"encoding/json"
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 func TestASharedAnswerLeavesNoChangeOut(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"net/http"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/membership/feed"
 )
 

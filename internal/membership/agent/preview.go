@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 // View is what a node knows of the cluster: the map, and the previews that are ahead of it.

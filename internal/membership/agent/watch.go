@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Silence returns how long a neighbour may be silent before the leader wants to know, or zero until one has said.

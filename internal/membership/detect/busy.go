@@ -3,7 +3,7 @@ package detect
 import (
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Peers alone cannot tell a busy node from a bad one. flood.go says what a node's own bytes excuse, and cpu.go what its work does.

@@ -1,6 +1,6 @@
 package detect
 
-import "example.com/catena/internal/base/cluster"
+import "example.com/catena/internal/base/protocol/cluster"
 
 // A node that does much work and has to wait for a core will also pause, for a collection or behind its own
 // threads. The margin is applied twice to those waits, and once more if it has far more work than its peers.

@@ -3,7 +3,7 @@ package detect
 import (
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Cluster is what a Detector is told of the nodes' work.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // In a flood the weakest machine has long queues under a load that its peers hardly feel, and a stand-in would only get the flood too.

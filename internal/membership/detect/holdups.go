@@ -3,7 +3,7 @@ package detect
 import (
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Both ends of a bad link measure the same. Only their heartbeats tell which of them the cluster can better do without.

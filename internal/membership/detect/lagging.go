@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // A node whose load explains its queues keeps its places. But it has no room for more work, and had better

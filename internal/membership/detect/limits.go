@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // The time-outs follow the delays that have ended lately, in both directions.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Options tune a Detector. A zero field takes its default. journal/failure-detector.md has the trials behind them.

@@ -3,7 +3,7 @@ package detect
 import (
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // A node's gauge of round trips leaves out its slowest links, so that a bad peer does not make it look bad. One link is

@@ -3,7 +3,7 @@ package detect
 import (
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // In a large cluster heartbeats are rare, so one is asked for whenever a decision needs a fresh word.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Many nodes have delays in an overload, and also behind switches that flap. Waiting cures the first, and only

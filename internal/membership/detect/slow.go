@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // A node is slow if the best of its last readings of some gauge is far above the worst of most peers'. A common

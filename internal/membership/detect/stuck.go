@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Stuck reports whether n's replica of the shard has made no progress for longer than a load or a stalled disk explains.

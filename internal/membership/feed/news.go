@@ -3,7 +3,7 @@ package feed
 import (
 	"cmp"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // NewsPath is where nodes and members serve News, and nodes take it, as JSON. The parameter "since" is the version that it follows.

@@ -14,10 +14,10 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fault"
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 func TestALargeEntryIsPackedOnlyFromLevel1AndOutlastsARestart(t *testing.T) {

@@ -3,7 +3,7 @@ package group
 import (
 	"fmt"
 
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 // checkOldMembers fails if this member would join a rolling upgrade of a cluster below release.Lowest.

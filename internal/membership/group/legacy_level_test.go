@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 func TestAMemberJoinsOlderOnesOnlyFromTheLowestLevelOn(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/base/wake"
-	"example.com/catena/internal/base/wire"
 )
 
 // Raft's messages travel in batches, as one POST at a time to each member. A

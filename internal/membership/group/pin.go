@@ -1,6 +1,6 @@
 package group
 
-import "example.com/catena/internal/base/release"
+import "example.com/catena/internal/base/protocol/release"
 
 // Pin has the folder given a format that programs below that level refuse. Answer.Pinned shows when it has.
 // Only one goroutine may call it.

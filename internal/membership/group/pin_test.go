@@ -4,7 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 func TestAPinKeepsTheLogAndOutlastsSnapshotsAndCrashes(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 )
 
 // A seat belongs to an address, and a cloned machine advertises that of its original. Two processes

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // waitError says why a member may not start Raft yet. Any other error is final.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/testsize"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/check/testsize"
 )
 
 // traffic gives each shard of a world its bytes and its writes a second, with two gets for each write.

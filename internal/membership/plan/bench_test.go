@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // largeWorld has 5,000 nodes in 4 racks, and 20,000 shards.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // inBulk is carrying, with calls of 1 MiB for three replicas.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // chooser ranks the nodes that could be a home, an assembler or a stand-in. It changes no record.

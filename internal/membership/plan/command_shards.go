@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/membership/state"
 )
 

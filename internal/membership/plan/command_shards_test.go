@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // addShard adds one shard, and waits until it takes writes.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // forcedWithout returns a shard that has gone on from half of its history, and the absent node that has the rest.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/testsize"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/check/testsize"
 )
 
 func (w *world) flap(machines []*machine, down, up time.Duration) {

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/check/knownbug"
 )
 
 // carrying is the pace of a node whose links and disk each carry so many MiB a second, beside the usual calls.

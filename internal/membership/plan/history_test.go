@@ -3,7 +3,7 @@ package plan
 import (
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // A deposed head may hold many entries that never committed, past all of its successor's.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/membership/state"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 func nameOutlier(m, to *machine, trip, next float32) {

@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Release 0.4.0 and earlier forgot a removal once the name was used again. So a folder that

@@ -3,7 +3,7 @@ package plan
 import (
 	"fmt"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // checkRackName refuses a new rack whose name looks like that of a known one. A

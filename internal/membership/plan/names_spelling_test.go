@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 func TestANewRackThatLooksLikeAKnownOneIsRefused(t *testing.T) {

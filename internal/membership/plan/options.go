@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/membership/detect"
 )
 

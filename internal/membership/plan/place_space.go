@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // outgrown reports whether a home node that lacks a full copy has no room for one, while another node has.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Hears reports whether the heartbeats of a node that has registered arrive.

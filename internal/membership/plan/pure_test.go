@@ -20,7 +20,7 @@ func TestPackagesArePure(t *testing.T) {
 func checkPurity(t *testing.T, dir string) {
 	imports := []string{
 		"cmp", "encoding/json", "errors", "fmt", "math", "math/bits", "math/rand/v2", "slices", "sort", "strings", "time",
-		"example.com/catena/internal/base/cluster", "example.com/catena/internal/base/release",
+		"example.com/catena/internal/base/protocol/cluster", "example.com/catena/internal/base/protocol/release",
 		"example.com/catena/internal/membership/detect", "example.com/catena/internal/membership/state",
 	}
 	only := map[string][]string{

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 var seeds = flag.Int("seeds", 100, "how many seeds TestRandomFaults runs")

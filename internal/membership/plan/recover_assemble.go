@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/membership/state"
 )
 

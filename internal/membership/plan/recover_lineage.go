@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // lineage returns table behind the epochs that were trimmed from it, as far as any piece still has them.

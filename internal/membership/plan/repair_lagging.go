@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // shelter moves the full members that are overworked to the middle, the head first. No client calls them

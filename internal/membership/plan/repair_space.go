@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // relieve replaces a member that is out of room at once, if that lets the chain take all writes again.

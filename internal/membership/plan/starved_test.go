@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/knownbug"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/check/knownbug"
 )
 
 func TestChainsGoOnWhileHalfOfTheNodesHardlyRun(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 func benchedWorld(t *testing.T) (*world, *machine) {

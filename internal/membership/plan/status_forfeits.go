@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // forfeits returns the ranges that a survey has taken from the shard, apart from those that an operator has dismissed.

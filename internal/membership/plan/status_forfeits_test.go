@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/membership/state"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // obstacle says why n's drain does not end, or why it is not given its share.

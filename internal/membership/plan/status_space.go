@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // whyNoRoom describes a disk that is at least low.

@@ -3,7 +3,7 @@ package plan
 import (
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Stoppage is a chain that waits for a new epoch, or for that to open.

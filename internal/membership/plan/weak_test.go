@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // One slow node is enough for a second full copy. If no stand-in ends its copy, each pause leaves one again.

@@ -3,7 +3,7 @@ package state
 import (
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Alarm says that a copy has writes which the chain lacks. It keeps the node late, whatever folder that starts on, until

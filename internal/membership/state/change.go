@@ -3,8 +3,8 @@ package state
 import (
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 // OnlyClock reports whether c leaves the map, and so its version, as they are.

@@ -1,7 +1,7 @@
 package state
 
 import (
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Evidence is what the nodes have shown of a shard's history since its last epoch opened. It is part

@@ -3,7 +3,7 @@ package state
 import (
 	"fmt"
 
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 // Format is the version of the JSON forms of State and Change that is written. All earlier ones are read.

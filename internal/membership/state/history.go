@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 type versioned[R any] struct {

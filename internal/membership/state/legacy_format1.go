@@ -1,7 +1,7 @@
 package state
 
 import (
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // format1 is what a shard's record had in place of its rifts: the histories that forced recoveries chose. In each the seal owns all after the end.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // The file has a snapshot, the changes after it, and the snapshot that they led to, as the last release with format 1 wrote them.

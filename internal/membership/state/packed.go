@@ -3,7 +3,7 @@ package state
 import (
 	"encoding/json"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Each change of a shard repeats all its rifts. One takes about 70 bytes of JSON, and a fifth of that when packed.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Past lists a shard's latest epochs and seals, oldest first. An older copy of the service issues numbers that it has

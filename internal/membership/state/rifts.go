@@ -3,7 +3,7 @@ package state
 import (
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // A new epoch that a running member vouches for drops only entries that never committed. Any other recovery

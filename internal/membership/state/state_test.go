@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 func TestOnlyARebuildOverrulesTheFoundingSettings(t *testing.T) {

@@ -1,7 +1,7 @@
 package state
 
 import (
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // turns has the version of each record's last turn. It is no part of a snapshot, after which every record's last change counts as one.

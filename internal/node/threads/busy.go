@@ -6,8 +6,8 @@ import (
 	"runtime"
 	"time"
 
-	"example.com/catena/internal/base/cores"
-	"example.com/catena/internal/base/rounds"
+	"example.com/catena/internal/base/cpu/cores"
+	"example.com/catena/internal/base/cpu/rounds"
 	"example.com/catena/internal/base/sleep"
 )
 

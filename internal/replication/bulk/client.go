@@ -9,10 +9,10 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/catena/internal/base/buffer"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/memory/buffer"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 )
 
 // A source that sends no entries for this long, or whose link falls this far behind, is given up.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/engine"

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // A source that is not ready may be slow, or may never be ready, as when its flush finds no space. A link

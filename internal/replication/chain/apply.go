@@ -3,7 +3,7 @@ package chain
 import (
 	"sort"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // replay reads committed entries back from the log, ahead of the database.

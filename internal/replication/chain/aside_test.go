@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 func TestWritesThatCouldNotBeSetAsideAreTriedAgain(t *testing.T) {

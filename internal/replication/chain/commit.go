@@ -1,6 +1,6 @@
 package chain
 
-import "example.com/catena/internal/base/cluster"
+import "example.com/catena/internal/base/protocol/cluster"
 
 // mark is what a member says of itself and all the members before it.
 type mark struct {

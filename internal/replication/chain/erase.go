@@ -3,7 +3,7 @@ package chain
 import (
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // An order to erase a copy rests on the full copies that the service knew of, and may arrive long after

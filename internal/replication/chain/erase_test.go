@@ -3,7 +3,7 @@ package chain
 import (
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // forEachOrder gives test a chain of one full member, and an order of each kind for a host that has left it.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // retryTicks is the pause after every source has been tried in vain.

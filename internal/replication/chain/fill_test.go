@@ -4,7 +4,7 @@ import (
 	"io"
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // joinerThatLost returns a joiner that has applied nothing of ten entries, and whose log has then lost those in span.

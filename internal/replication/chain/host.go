@@ -1,6 +1,6 @@
 package chain
 
-import "example.com/catena/internal/base/cluster"
+import "example.com/catena/internal/base/protocol/cluster"
 
 // Ticket numbers a node's log writes. Once a ticket is synced, so are all lower ones.
 type Ticket uint64

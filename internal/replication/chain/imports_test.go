@@ -14,7 +14,7 @@ import (
 func TestPackageIsPure(t *testing.T) {
 	allowed := []string{
 		`"encoding/binary"`, `"fmt"`, `"math"`, `"slices"`, `"sort"`,
-		`"example.com/catena/internal/base/cluster"`, `"example.com/catena/internal/base/ring"`, `"example.com/catena/internal/base/wire"`,
+		`"example.com/catena/internal/base/protocol/cluster"`, `"example.com/catena/internal/base/ring"`, `"example.com/catena/internal/base/protocol/wire"`,
 	}
 	names, err := filepath.Glob("*.go")
 	if err != nil || len(names) == 0 {

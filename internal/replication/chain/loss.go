@@ -1,6 +1,6 @@
 package chain
 
-import "example.com/catena/internal/base/cluster"
+import "example.com/catena/internal/base/protocol/cluster"
 
 // Lost says that the log can no longer give back the entries in span. Unless the
 // database has taken them all, the replica is damaged. It reports whether it is.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 var sampleMessages = []Message{

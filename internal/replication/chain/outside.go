@@ -3,7 +3,7 @@ package chain
 import (
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // A damaged database may give its space up once its copy is known to be on the chain's history. A joiner has the table for

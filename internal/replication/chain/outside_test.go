@@ -3,7 +3,7 @@ package chain
 import (
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 func TestOnlyADamagedCopyOnTheChainsHistoryMakesWayFromOutside(t *testing.T) {

@@ -1,6 +1,6 @@
 package chain
 
-import "example.com/catena/internal/base/cluster"
+import "example.com/catena/internal/base/protocol/cluster"
 
 // ReadRound numbers a replica's rounds of confirmation. One round serves all
 // the reads that arrived before it started.

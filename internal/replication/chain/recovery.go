@@ -3,7 +3,7 @@ package chain
 import (
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // unopenedTicks is how long the tail may need to hear that its epoch is open.

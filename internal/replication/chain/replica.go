@@ -18,7 +18,7 @@
 //  5. Any message may be lost, late or doubled. Ticks only repeat what was sent.
 package chain
 
-import "example.com/catena/internal/base/cluster"
+import "example.com/catena/internal/base/protocol/cluster"
 
 // Limits bound a replica's memory and messages. Sizes are in bytes, and a
 // single entry may exceed any of them.

@@ -3,7 +3,7 @@ package chain
 import (
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // spans is a set of sequence numbers, as ordered spans that do not touch.

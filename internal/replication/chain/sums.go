@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // A replica logs no entry that fails the head's sum. Such an entry counts as never sent, and is asked for again.

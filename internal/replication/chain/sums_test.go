@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 const save = "gold=1000"

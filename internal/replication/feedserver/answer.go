@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/feed"

@@ -3,10 +3,10 @@ package front
 import (
 	"time"
 
-	"example.com/catena/internal/base/buffer"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/memory/buffer"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store"
 )
 

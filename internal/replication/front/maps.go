@@ -1,8 +1,8 @@
 package front
 
 import (
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Maps is what a node tells its clients about the cluster.

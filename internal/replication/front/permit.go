@@ -3,9 +3,9 @@ package front
 import (
 	"unsafe"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store"
 )
 

@@ -6,13 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/base/buffer"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/prefetch"
-	"example.com/catena/internal/base/spin"
-	"example.com/catena/internal/base/transport"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/cpu/prefetch"
+	"example.com/catena/internal/base/cpu/spin"
+	"example.com/catena/internal/base/memory/buffer"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/memory/ledger"
 )
 
 func newQueue() *Queue { return &Queue{lease: ledger.New(128 << 10).Calls.Lease()} }

@@ -3,7 +3,7 @@ package front
 import (
 	"sync/atomic"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // The replies that do not come from the store.

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/wire"
 )
 
 // tender visits all connected clients from one goroutine. With a timer for each, thousands of idle ones would keep the cores waking.

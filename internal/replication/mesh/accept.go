@@ -5,9 +5,9 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/catena/internal/base/buffer"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/memory/buffer"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // ServeHTTP accepts a peer's stream and delivers its messages until it ends.

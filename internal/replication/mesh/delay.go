@@ -4,7 +4,7 @@ import (
 	"net"
 	"time"
 
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 )
 
 // When most of a node's links are late, its packets stand in queues, and fewer would pass sooner.

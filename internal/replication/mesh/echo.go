@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // A link's two ends measure it with echoes. An echo is sent in the link's own tick, so on an idle link it shares

@@ -12,10 +12,10 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/rounds"
+	"example.com/catena/internal/base/cpu/rounds"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/transport"
 )
 
 const (

@@ -19,11 +19,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/base/buffer"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/rounds"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/cpu/rounds"
+	"example.com/catena/internal/base/memory/buffer"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Path is where a node accepts links.

@@ -12,10 +12,10 @@ import (
 	"sync"
 	"testing"
 
-	"example.com/catena/internal/base/buffer"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/rounds"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/cpu/rounds"
+	"example.com/catena/internal/base/memory/buffer"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 type testNode struct {

@@ -4,8 +4,8 @@ import (
 	"math"
 	"sync/atomic"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Hearing a peer says nothing of the way to it, which is another connection. So

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // port numbers its connections from one, and loses all that comes on those up to dead.

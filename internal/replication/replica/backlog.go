@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/wal"
 )

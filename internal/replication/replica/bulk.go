@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/fair"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"
 )

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"example.com/catena/internal/base/buffer"
+	"example.com/catena/internal/base/memory/buffer"
 	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"
 )

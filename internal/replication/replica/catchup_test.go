@@ -8,9 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/rounds"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/cpu/rounds"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/replication/bulk"
 )
 

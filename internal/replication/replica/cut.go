@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"

@@ -3,7 +3,7 @@ package replica
 import (
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store/record"
 )
 

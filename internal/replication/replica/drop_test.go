@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/chain"
 )
 

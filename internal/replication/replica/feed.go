@@ -6,8 +6,8 @@ import (
 	"errors"
 	"time"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/store"
 )

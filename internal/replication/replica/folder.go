@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // folder is a shard's place on the disk, which outlasts the replica's copies.

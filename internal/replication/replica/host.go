@@ -3,9 +3,9 @@ package replica
 import (
 	"fmt"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/store/record"
 )

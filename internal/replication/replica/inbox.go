@@ -3,11 +3,11 @@ package replica
 import (
 	"sync/atomic"
 
-	"example.com/catena/internal/base/buffer"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/spin"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/cpu/spin"
+	"example.com/catena/internal/base/memory/buffer"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // events is what other goroutines have left for a replica.

@@ -9,7 +9,7 @@ import (
 	"time"
 	"weak"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/front"
 )
 

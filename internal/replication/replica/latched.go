@@ -3,7 +3,7 @@ package replica
 import (
 	"encoding/binary"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"
 )

@@ -3,8 +3,8 @@ package replica
 import (
 	"testing"
 
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fault"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/move"
 )

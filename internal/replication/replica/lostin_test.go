@@ -3,8 +3,8 @@ package replica
 import (
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 func TestAHeadGivesNoCancellationAndNoCutIfItsConfigurationNamesALoss(t *testing.T) {

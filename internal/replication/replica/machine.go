@@ -6,9 +6,9 @@ import (
 	"iter"
 	"time"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fair"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/wal"

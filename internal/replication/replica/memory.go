@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/ring"
 	"example.com/catena/internal/replication/front"
 )

@@ -12,7 +12,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/admin/heat"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store"
 )
 

@@ -5,8 +5,8 @@ import (
 	"context"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store"

@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Otherwise the clock would wake an idle node thousands of times a second, and

@@ -3,7 +3,7 @@ package replica
 import (
 	"sync"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/ring"
 	"example.com/catena/internal/replication/chain"
 )

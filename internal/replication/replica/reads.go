@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/buffer"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/memory/buffer"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"

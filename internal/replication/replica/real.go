@@ -11,9 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/cores"
-	"example.com/catena/internal/base/rounds"
+	"example.com/catena/internal/base/cpu/cores"
+	"example.com/catena/internal/base/cpu/rounds"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/background"

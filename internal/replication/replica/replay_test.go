@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // replayingHead returns a node whose replay waits until readable is closed, and tells whether a joiner there has got its permit.

@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/ring"
-	"example.com/catena/internal/base/transport"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"

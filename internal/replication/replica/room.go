@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/feed"

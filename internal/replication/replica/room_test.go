@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/store/engine"

@@ -4,8 +4,8 @@ import (
 	"math"
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // A client has only so many bytes under way, so each further wait for a slow disk lowers the rate of its saves.

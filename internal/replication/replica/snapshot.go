@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/store"

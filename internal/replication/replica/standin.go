@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // A stand-in's log only grows, and only a copy of the shard lets it go. So that copy must be made while it still fits.

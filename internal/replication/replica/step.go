@@ -3,10 +3,10 @@ package replica
 import (
 	"time"
 
-	"example.com/catena/internal/base/buffer"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/rounds"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/cpu/rounds"
+	"example.com/catena/internal/base/memory/buffer"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 func TestAReplicaWhoseStepHangsIsReportedUntilItMoves(t *testing.T) {

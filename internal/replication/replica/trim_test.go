@@ -3,7 +3,7 @@ package replica
 import (
 	"testing"
 
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/memory/ledger"
 	"example.com/catena/internal/storage/store"
 )
 

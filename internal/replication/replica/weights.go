@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // A node's replicas step in turn, so what a step takes from each backlog is that kind's share of a node that is overloaded.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/fault"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/move"

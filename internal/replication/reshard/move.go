@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/files/quota"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/base/quota"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/replica"
 	"example.com/catena/internal/storage/store"
 )

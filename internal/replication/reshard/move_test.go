@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/testport"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/check/testport"
 	"example.com/catena/internal/storage/store"
 )
 

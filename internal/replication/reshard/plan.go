@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Move takes a range from one shard to another.

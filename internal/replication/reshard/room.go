@@ -9,7 +9,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/admin/partitions"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // replicaMemory is the least of a node's budget that a replica needs under load.

@@ -11,8 +11,8 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/admin/partitions"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/replication/replica"
 )

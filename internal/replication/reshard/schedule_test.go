@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // growth adds half to five shards for each node. Neighbouring founders have one head.

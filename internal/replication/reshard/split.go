@@ -9,7 +9,7 @@ import (
 
 	"example.com/catena/internal/admin"
 	"example.com/catena/internal/admin/partitions"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
 )
 

@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
 	"example.com/catena/internal/base/parallel"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/dispatch"
 	"example.com/catena/internal/dispatch/consume"
 	"example.com/catena/internal/storage/store"

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/dispatch"
 	"example.com/catena/internal/replication/replica"

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"net/http"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Ask has the shard's head compare its replicas. url is that of Path on the head.

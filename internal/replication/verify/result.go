@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"strings"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Path is where a shard's head takes a POST, with the parameter "shard", and

@@ -13,9 +13,9 @@ import (
 	"sync"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
-	"example.com/catena/internal/base/transport"
 )
 
 const (

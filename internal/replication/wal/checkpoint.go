@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // holdings is what the log has of one shard.

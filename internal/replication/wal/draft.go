@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strconv"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/diskmeter"
 	"example.com/catena/internal/storage/store/packs"

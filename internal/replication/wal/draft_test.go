@@ -13,9 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/durable"
 	small "example.com/catena/internal/base/fault/sized"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store/disk/blocks"
 	"example.com/catena/internal/storage/store/packs"
 )

@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/gather"
+	"example.com/catena/internal/base/files/gather"
 	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/storage/diskmeter"
 )

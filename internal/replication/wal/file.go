@@ -16,7 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/files/durable"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/spares"
 )

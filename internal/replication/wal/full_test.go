@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/diskuse"
 	smalldisk "example.com/catena/internal/base/fault/sized"
+	"example.com/catena/internal/base/files/diskuse"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // This disk has no reserve, so a write that would wait for space fails the log.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 var fuzzFile = fileID{number: 1, salt: 0x0123456789abcdef}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // A slot is a record's offset and size, four bytes each.

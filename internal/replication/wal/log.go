@@ -37,9 +37,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/rounds"
-	"example.com/catena/internal/base/spin"
+	"example.com/catena/internal/base/cpu/rounds"
+	"example.com/catena/internal/base/cpu/spin"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/background"
 )

@@ -3,7 +3,7 @@ package wal
 import (
 	"errors"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Loss is a span of entries that the log held, and could not read back.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Remember logs what c adds to its shard's memo, if c names the node or the log

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 const modelShards = 3

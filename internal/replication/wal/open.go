@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // start recovers what is on disk and begins a new segment, so that a torn end

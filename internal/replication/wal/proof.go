@@ -3,7 +3,7 @@ package wal
 import (
 	"math"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // A hole among committed entries looks like one among those that never committed, and only the first is a loss.

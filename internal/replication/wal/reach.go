@@ -1,6 +1,6 @@
 package wal
 
-import "example.com/catena/internal/base/cluster"
+import "example.com/catena/internal/base/protocol/cluster"
 
 // Floor returns the highest entry that the shard's copy has had and the log
 // lacks. A database that ends before it has lost entries, and the log cannot bring them back.

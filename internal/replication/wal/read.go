@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Read returns a shard's consecutive entries from span.First, synced or not.

@@ -5,7 +5,7 @@ import (
 	"hash/crc32"
 	"iter"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // kind says what a record does.

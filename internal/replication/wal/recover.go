@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/cores"
+	"example.com/catena/internal/base/cpu/cores"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/rounds"
-	"example.com/catena/internal/base/testsize"
+	"example.com/catena/internal/base/cpu/rounds"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/check/testsize"
 	"example.com/catena/internal/replication/chain"
 )
 

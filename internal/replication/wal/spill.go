@@ -3,8 +3,8 @@ package wal
 import (
 	"errors"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/diskmeter"
 )
 

@@ -7,8 +7,8 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // A read that fails says nothing about the bytes. A start that cannot read what it needs goes on with the rest, so that

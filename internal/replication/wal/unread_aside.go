@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // A shard drops the entries that are not on a new table, because the service has judged its copy first. That judgement

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Release 0.2.0 wrote the log, with no witness and no reach. Shard 0 has 20 entries, of which the oldest are spilled.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/rounds"
+	"example.com/catena/internal/base/cpu/rounds"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/chain"
 )
 

@@ -5,7 +5,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"example.com/catena/internal/base/cores"
+	"example.com/catena/internal/base/cpu/cores"
 )
 
 // nap only has to be long enough for the thread to look for other work.

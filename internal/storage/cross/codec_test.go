@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"testing"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/txn"
 )
 

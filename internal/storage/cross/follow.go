@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // A key is held for about two commits, so it would take only about a hundred holds a second. But a home knows the fate

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/prefetch"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/cpu/prefetch"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // ballot is what a head knows of a hold's vote. It is zero for a hold that the head has inherited.

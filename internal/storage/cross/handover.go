@@ -1,6 +1,6 @@
 package cross
 
-import "example.com/catena/internal/base/cluster"
+import "example.com/catena/internal/base/protocol/cluster"
 
 // Within returns a table that is only for encoding. It has the holds and decisions of the partitions in a range.
 func (t *Table) Within(r cluster.HashRange) *Table {

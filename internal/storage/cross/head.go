@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/prefetch"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/cpu/prefetch"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 const (

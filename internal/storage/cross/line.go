@@ -1,6 +1,6 @@
 package cross
 
-import "example.com/catena/internal/base/wire"
+import "example.com/catena/internal/base/protocol/wire"
 
 // A call that is blocked stands behind one thing in its way: a hold, or for a Prepare an older call.
 // Nothing looks at it until that has gone, so the end of a hold costs no more with thousands waiting than with a few.

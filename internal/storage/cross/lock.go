@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // A lock is a hold on a whole partition that belongs to no call, so it has no home to vote to. Only an

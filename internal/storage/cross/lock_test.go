@@ -3,7 +3,7 @@ package cross
 import (
 	"testing"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 func TestTheHoldsOfScansAreNotSearchedForALock(t *testing.T) {

@@ -3,7 +3,7 @@ package cross
 import (
 	"encoding/binary"
 
-	"example.com/catena/internal/base/prefetch"
+	"example.com/catena/internal/base/cpu/prefetch"
 )
 
 // byName is a hash table with linear probing. A shard looks up only a few names before other shards have pushed its memory

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // A trade that adds to a counter returns its value, so it waits for the credits that are held on it. But a commit cannot

@@ -3,7 +3,7 @@ package cross
 import (
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 const (

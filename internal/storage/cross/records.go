@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/txn"
 )
 

@@ -3,8 +3,8 @@ package cross
 import (
 	"cmp"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Roll is the Table of the entries that a member has applied. Nearly all its holds and decisions end before anything

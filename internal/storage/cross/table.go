@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Table is a shard's holds and decisions. It is part of the replicated state, and changes only by records.

@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // stretch is the keys from the start of one use to the end of another of the same mode.

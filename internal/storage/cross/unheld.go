@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // A guest whose disk has no space for a read's hold takes no writes either, so its version stands still. It votes with

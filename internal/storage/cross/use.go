@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Mode is what a call does with a key. The numbers are stored.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/gather"
+	"example.com/catena/internal/base/files/gather"
 )
 
 // Guard is the real file system for a node. Once it holds a folder, it adds

@@ -1,6 +1,6 @@
 package folder
 
-import "example.com/catena/internal/base/release"
+import "example.com/catena/internal/base/protocol/release"
 
 // Level returns the level in force, as far as this node has heard, in this run or an earlier one. It costs one atomic load.
 func (f *Folder) Level() release.Level { return f.Levels().InForce }

@@ -1,6 +1,6 @@
 package folder
 
-import "example.com/catena/internal/base/cluster"
+import "example.com/catena/internal/base/protocol/cluster"
 
 // This file has what the folder keeps for a membership service that has lost its state. No reader waits for the disk.
 

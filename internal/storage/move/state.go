@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // State is the part of a shard's meta that belongs to moves. It is copied by assignment, so what it points to is never changed.

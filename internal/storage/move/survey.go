@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Standing is what a shard shows in a survey.

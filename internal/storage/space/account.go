@@ -25,9 +25,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/bytesize"
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/base/text/bytesize"
 	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/storage/spares"
 )

@@ -13,10 +13,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/diskuse"
-	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/fault/sized"
+	"example.com/catena/internal/base/files/diskuse"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 const (

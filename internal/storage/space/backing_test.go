@@ -6,9 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/diskuse"
-	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/files/diskuse"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/spares"
 )

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/owned"
+	"example.com/catena/internal/base/files/owned"
 )
 
 // The reserve is given up in pieces, since another program may take whatever a write leaves over.

@@ -16,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/base/owned"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/files/owned"
 )
 
 // ext4 keeps a share of its blocks for root. Once a program of root's has used those, freed blocks go to

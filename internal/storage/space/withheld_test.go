@@ -12,9 +12,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/durable"
 	"example.com/catena/internal/base/fault/sized"
-	"example.com/catena/internal/base/knownbug"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/check/knownbug"
 )
 
 func TestTheReserveServesWhereFreedBlocksGoToRoot(t *testing.T) {

@@ -24,8 +24,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/base/owned"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/files/owned"
 	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/storage/background"
 )

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/diskuse"
+	"example.com/catena/internal/base/files/diskuse"
 	"example.com/catena/internal/storage/background"
 )
 

@@ -1,9 +1,9 @@
 package store
 
 import (
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/record"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/ids"

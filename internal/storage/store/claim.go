@@ -3,8 +3,8 @@ package store
 import (
 	"errors"
 
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // A call reserves memory for what it fetches and for its reply, as they grow. One that finds none

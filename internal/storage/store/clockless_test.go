@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 func TestAHeadWithoutClocksReplaysNoNameThatMayHaveEnded(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/engine"

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // leastRoom is what a replica gives the calls that wait, on a node with little memory for each shard.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // slowPayment leaves a credit of 5 gold held in "p", on a chain so slow that its vote waits.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/rows"
 )
 

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/overlay"
 )
 

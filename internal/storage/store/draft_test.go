@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/rounds"
+	"example.com/catena/internal/base/cpu/rounds"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/diskmeter"
 	"example.com/catena/internal/storage/store/packs"

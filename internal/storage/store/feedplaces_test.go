@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store/feed"
 	"example.com/catena/internal/storage/store/record"

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"time"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/feed"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"

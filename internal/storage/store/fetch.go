@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync"
 
-	"example.com/catena/internal/base/buffer"
 	"example.com/catena/internal/base/fair"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/memory/buffer"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/record"

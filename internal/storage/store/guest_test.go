@@ -3,7 +3,7 @@ package store
 import (
 	"testing"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 func TestAGuestsKeyThatIsPastItsDeadlineGoesWithItsPart(t *testing.T) {

@@ -3,7 +3,7 @@ package store
 import (
 	"time"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/overlay"
 	"example.com/catena/internal/storage/store/record"

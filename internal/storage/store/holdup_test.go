@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"example.com/catena/internal/base/knownbug"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/check/knownbug"
 )
 
 // Deleting a missing key makes every digest stale, although all guards still hold. So giving way gains the read nothing.

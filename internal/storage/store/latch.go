@@ -7,7 +7,7 @@ import (
 	"sort"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/txn"
 )
 

@@ -5,9 +5,9 @@ import (
 	"encoding/json"
 	"slices"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/record"
 )

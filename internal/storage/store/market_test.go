@@ -8,7 +8,7 @@ import (
 	"sort"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"maps"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/txn"
 	"example.com/catena/internal/storage/txn/plain"
 )

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/store/rows"

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store/record"
 )

@@ -3,7 +3,7 @@ package store
 import (
 	"fmt"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store/record"
 )

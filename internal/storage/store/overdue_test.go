@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/testsize"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/check/testsize"
 	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn/plain"
 )

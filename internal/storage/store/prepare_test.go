@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 func TestTheGuestsOperationsBoundHowManyCallsAreDecodedAtOnce(t *testing.T) {

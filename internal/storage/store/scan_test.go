@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/testsize"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/check/testsize"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/rows"
 )

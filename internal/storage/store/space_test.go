@@ -16,11 +16,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/diskuse"
 	"example.com/catena/internal/base/fault/sized"
-	"example.com/catena/internal/base/knownbug"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/files/diskuse"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/check/knownbug"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/store/engine"
 )

@@ -3,7 +3,7 @@ package store
 import (
 	"testing"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Deleting a missing key makes the digest of the first range stale, although its guard still holds.

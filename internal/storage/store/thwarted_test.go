@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // longCommit checks all numbered keys. So that no memory of a digest spares it, each has other ranges.

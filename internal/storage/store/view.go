@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/overlay"
 	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/store/rows"

@@ -1,8 +1,8 @@
 package store
 
 import (
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"

@@ -3,7 +3,7 @@ package txn
 import (
 	"errors"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Timer is a State whose keys can expire.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"testing"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // meteredState gives bytes only when they are asked for, and counts them.

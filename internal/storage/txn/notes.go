@@ -1,8 +1,8 @@
 package txn
 
 import (
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // MaxOld is the length of the longest old value that a note has.

@@ -3,7 +3,7 @@ package txn
 import (
 	"bytes"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Progress is how far a call has come with its ranges and queries. A call that an error has

@@ -7,7 +7,7 @@ import (
 	"math"
 	"slices"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Upper bounds on the encoded size of what surrounds a reply's data.

@@ -3,7 +3,7 @@ package txn
 import (
 	"bytes"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Span is the keys from start up to end (empty: no end). The zero value has none.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // The store's property test compares the executor with a model. These cases pin down the rules.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // get returns a key's value as the transaction sees it, valid until the next get.

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/fault"
-	"example.com/catena/internal/base/gather"
+	"example.com/catena/internal/base/files/gather"
 )
 
 type file struct {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/diskuse"
+	"example.com/catena/internal/base/files/diskuse"
 )
 
 // WithRoot is a Disk with a share for root, as ext4 has. While that is overdrawn, no block that is freed can be had again.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/diskuse"
-	"example.com/catena/internal/base/gather"
+	"example.com/catena/internal/base/files/diskuse"
+	"example.com/catena/internal/base/files/gather"
 )
 
 // Disk fails whatever would take its folder past its size.

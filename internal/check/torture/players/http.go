@@ -16,7 +16,7 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/api"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/check/torture/history"
 )
 

@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/transport"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/check/torture/history"
 )
 

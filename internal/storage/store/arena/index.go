@@ -3,7 +3,7 @@ package arena
 import (
 	"unsafe"
 
-	"example.com/catena/internal/base/prefetch"
+	"example.com/catena/internal/base/cpu/prefetch"
 )
 
 // A slot holds the top bits of a hash above a Ref divided by eight. Zero is an empty slot.

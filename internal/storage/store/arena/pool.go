@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.com/catena/internal/base/prefetch"
+	"example.com/catena/internal/base/cpu/prefetch"
 )
 
 // ChunkSize is small enough for a hundred shards to have a few chunks each in the least budget.

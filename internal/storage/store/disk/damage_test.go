@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/files/durable"
 )
 
 // damagedTable is a database whose newer table hides every key of the older.

@@ -18,8 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/memory/ledger"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/spares"
 	"example.com/catena/internal/storage/store/disk/lookup"

@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
 
-	"example.com/catena/internal/base/cores"
-	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/cpu/cores"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/memory/ledger"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/wake"
 )

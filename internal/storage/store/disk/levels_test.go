@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/testsize"
+	"example.com/catena/internal/check/testsize"
 )
 
 // A large database has several levels of many tables, deleted ranges that span

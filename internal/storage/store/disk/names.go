@@ -3,7 +3,7 @@ package disk
 import (
 	"path/filepath"
 
-	"example.com/catena/internal/base/owned"
+	"example.com/catena/internal/base/files/owned"
 )
 
 const (

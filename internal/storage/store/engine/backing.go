@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/record"
 )

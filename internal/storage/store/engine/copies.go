@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io/fs"
 
-	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/files/durable"
 	"example.com/catena/internal/storage/store/disk"
 )
 

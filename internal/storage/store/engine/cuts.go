@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/base/owned"
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/files/owned"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/record"
 )

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/feed"

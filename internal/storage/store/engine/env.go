@@ -10,9 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/cores"
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/cpu/cores"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/spares"
 	"example.com/catena/internal/storage/store/arena"

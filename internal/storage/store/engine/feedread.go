@@ -3,8 +3,8 @@ package engine
 import (
 	"errors"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/feed"
 	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/record"

@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"strings"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/base/owned"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/files/owned"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/record"
 )

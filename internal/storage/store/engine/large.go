@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/packs"

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"syscall"
 
-	"example.com/catena/internal/base/durable"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/record"

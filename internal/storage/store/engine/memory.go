@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"example.com/catena/internal/base/ledger"
+	"example.com/catena/internal/base/memory/ledger"
 	"example.com/catena/internal/storage/store/arena"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/disk/lookup"

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 // Purpose is what a temporary copy is for. It is part of the copy's name.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/files/durable"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/storage/store/disk"
 )

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/admin/partitions"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/record"

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/storage/space"
 	"example.com/catena/internal/storage/store/disk"

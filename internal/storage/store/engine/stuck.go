@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/catena/internal/base/durable"
+	"example.com/catena/internal/base/files/durable"
 )
 
 // A flush waits for space without end. An operator's command that needs the flush must not.

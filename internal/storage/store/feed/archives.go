@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // What an archive lacks is data: it goes only for its age, whatever the feed's size and the disks' room.

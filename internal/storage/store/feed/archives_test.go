@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 func TestWhichArchivesAFeedKeepsRecordsFor(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"example.com/catena/internal/base/changes"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/base/squeeze"
-	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Milestone is the end of one of a replica's tables. A floor rises from milestone to milestone, since only whole tables are deleted.

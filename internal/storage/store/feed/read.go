@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/rows"

@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/rows"
 )
 

@@ -3,8 +3,8 @@ package feed
 import (
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/rows"
 )

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/catena/internal/base/quota"
+	"example.com/catena/internal/base/files/quota"
 )
 
 // databaseFiles is what is held open for each database: Pebble's lock, manifest and log, its folder five times, and its shard's draft.

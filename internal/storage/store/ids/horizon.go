@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // MaxAhead is how far an ID's time may be past the head's clock.

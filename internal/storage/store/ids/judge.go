@@ -1,6 +1,6 @@
 package ids
 
-import "example.com/catena/internal/base/wire"
+import "example.com/catena/internal/base/protocol/wire"
 
 // An ID can end or be forgotten while an attempt of its call is on its way. All attempts of a call have the same
 // beginning, and one that finds no outcome runs only if that is past the name's fence, which never moves back.

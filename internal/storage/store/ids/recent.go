@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store/arena"
 	"example.com/catena/internal/storage/store/rows"
 )

@@ -10,7 +10,7 @@ package ids
 import (
 	"github.com/zeebo/xxh3"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Millis is a time in an ID, since the Unix epoch.

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"example.com/catena/internal/base/cluster"
-	"example.com/catena/internal/base/prefetch"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/cpu/prefetch"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/arena"
 	"example.com/catena/internal/storage/store/rows"
 )

@@ -3,7 +3,7 @@ package packs
 import (
 	"math"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // fileWaste is the dead bytes that one more file counts as, so that small packs get merged.

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/base/wake"
-	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/disk"
 )
 

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/catena/internal/base/ledger"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/background"
 )
 

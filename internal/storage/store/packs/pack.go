@@ -20,7 +20,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/disk"
 )
 

@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/ids"
 )
 

@@ -1,7 +1,7 @@
 package record
 
 import (
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/storage/store/ids"
 )
 

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"example.com/catena/internal/base/release"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/base/ring"
-	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/packs"

@@ -3,8 +3,8 @@ package record
 import (
 	"bytes"
 
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
 )

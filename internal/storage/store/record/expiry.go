@@ -1,7 +1,7 @@
 package record
 
 import (
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/rows"
 )

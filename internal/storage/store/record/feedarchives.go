@@ -1,8 +1,8 @@
 package record
 
 import (
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // SetSlot is the record that moves an archive's time on. With a time of zero it releases what the feed keeps for that archive.

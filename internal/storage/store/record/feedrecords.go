@@ -1,9 +1,9 @@
 package record
 
 import (
-	"example.com/catena/internal/base/changes"
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/feed"
 	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/rows"

@@ -3,7 +3,7 @@ package record
 import (
 	"bytes"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // JoinIDs returns what the copy of a partition writes for a row among the named IDs whose name has a row already.

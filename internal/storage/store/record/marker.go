@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"time"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/txn"
 )

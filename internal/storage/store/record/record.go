@@ -1,8 +1,8 @@
 package record
 
 import (
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Record is a part of an entry. A new kind is a type with these methods, and a row in Kinds.

@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"crypto/sha256"
 
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/ids"
 )
 

@@ -1,8 +1,8 @@
 package record
 
 import (
-	"example.com/catena/internal/base/owned"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/files/owned"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // ComputeChecksum is the record that has each replica compute a Checksum of its state at the entry's end.

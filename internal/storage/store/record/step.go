@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"example.com/catena/internal/base/release"
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // A step is a record that an operator's command sends to a head: a part of a restore, a Switch, or a SetFeed.

@@ -3,7 +3,7 @@ package rows
 import (
 	"slices"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Cuts is a set of deleted prefixes of data keys, by partition. A cut hides the

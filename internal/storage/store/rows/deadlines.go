@@ -3,7 +3,7 @@ package rows
 import (
 	"container/heap"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/arena"
 )
 

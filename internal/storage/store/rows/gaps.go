@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"sort"
 	"unsafe"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/arena"
 )
 

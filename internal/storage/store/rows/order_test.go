@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/arena"
 )
 

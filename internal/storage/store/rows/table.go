@@ -16,9 +16,9 @@
 package rows
 
 import (
-	"example.com/catena/internal/base/prefetch"
+	"example.com/catena/internal/base/cpu/prefetch"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/base/ring"
-	"example.com/catena/internal/base/wire"
 	"example.com/catena/internal/storage/store/arena"
 )
 

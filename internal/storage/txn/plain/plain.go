@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/catena/internal/base/wire"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/txn"
 )
 

@@ -1,0 +1,209 @@
+package rounds
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/catena/internal/base/cpu/spin"
+)
+
+// poller has the idle loops wait for one descriptor in Go's poller. If the sockets
+// were in that themselves, each of their packets would wake a thread.
+type poller struct {
+	// idle holds the bell, the clock, and sockets, which holds the watched sockets.
+	idle, sockets, bell, clock int
+	// seated is for the loops that wait in the kernel. It holds their own bell, and sockets too.
+	seated, seatedBell int
+	// These say which of the two hear the sockets. The pool's lock guards them.
+	idleHeeds, seatedHeeds bool
+	// file owns idle.
+	file *os.File
+	raw  syscall.RawConn
+
+	mu       spin.Mutex
+	watchers map[int32]*watcher // by socket; nil once closed
+	census   census
+	events   [256]unix.EpollEvent
+}
+
+type watcher struct {
+	changed func(readable, ended bool)
+	// countedIn belongs to the census.
+	countedIn int
+}
+
+func newPoller() (*poller, error) {
+	p := &poller{watchers: map[int32]*watcher{}, idleHeeds: true}
+	var errs [13]error
+	p.idle, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.sockets, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.bell, errs[2] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	p.clock, errs[3] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	errs[4] = unix.EpollCtl(p.idle, unix.EPOLL_CTL_ADD, p.bell, edge(called))
+	errs[5] = unix.EpollCtl(p.idle, unix.EPOLL_CTL_ADD, p.clock, edge(ticked))
+	errs[6] = unix.EpollCtl(p.idle, unix.EPOLL_CTL_ADD, p.sockets, edge(heard))
+	errs[7] = unix.SetNonblock(p.idle, true)
+	p.file = os.NewFile(uintptr(p.idle), "rounds")
+	p.raw, errs[8] = p.file.SyscallConn()
+	p.seated, errs[9] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.seatedBell, errs[10] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	errs[11] = unix.EpollCtl(p.seated, unix.EPOLL_CTL_ADD, p.seatedBell, edge(called))
+	errs[12] = unix.EpollCtl(p.seated, unix.EPOLL_CTL_ADD, p.sockets, &unix.EpollEvent{})
+	if err := errors.Join(errs[:]...); err != nil {
+		p.close()
+		return nil, fmt.Errorf("set up the node's loops: %w", err)
+	}
+	return p, nil
+}
+
+// edge asks for an event at each change, so the bell and the clock need never be read.
+func edge(why cause) *unix.EpollEvent {
+	return &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(why)}
+}
+
+func (p *poller) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.watchers = nil
+	_ = p.file.Close()
+	for _, fd := range []int{p.sockets, p.bell, p.clock, p.seated, p.seatedBell} {
+		_ = unix.Close(fd)
+	}
+}
+
+// must is for calls that fail only on a descriptor that is not open.
+func must(err error) {
+	if err != nil {
+		panic(fmt.Errorf("rounds: %w", err))
+	}
+}
+
+func mustSucceed(errno unix.Errno) {
+	if errno != 0 {
+		must(errno)
+	}
+}
+
+// ready takes an epoll's events. It cannot block, and so does not tell the scheduler.
+func ready(epoll int, events []unix.EpollEvent) []unix.EpollEvent {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	mustSucceed(errno)
+	return events[:n]
+}
+
+func (p *poller) wait() (why cause) {
+	must(p.raw.Read(func(uintptr) bool {
+		var events [3]unix.EpollEvent
+		why = causeOf(ready(p.idle, events[:]))
+		return why != 0
+	}))
+	return why
+}
+
+// nap is wait for a seated loop. It has no cause once the time is over, or after a signal.
+func (p *poller) nap(longest time.Duration) cause {
+	var events [2]unix.EpollEvent
+	timeout := unix.NsecToTimespec(int64(max(longest, 0)))
+	n, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.seated),
+		uintptr(unsafe.Pointer(&events)), uintptr(len(events)), uintptr(unsafe.Pointer(&timeout)), 0, 0)
+	if errno == unix.EINTR {
+		return 0
+	}
+	mustSucceed(errno)
+	return causeOf(events[:n])
+}
+
+// glance is a nap of no time.
+func (p *poller) glance() cause {
+	var events [2]unix.EpollEvent
+	return causeOf(ready(p.seated, events[:]))
+}
+
+// canNap is false before Linux 5.11, and under a filter that does not know the call.
+var canNap = sync.OnceValue(func() bool {
+	_, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2, ^uintptr(0), 0, 0, 0, 0, 0)
+	return errno == unix.EINVAL || errno == unix.EBADF
+})
+
+func causeOf(events []unix.EpollEvent) (why cause) {
+	for _, e := range events {
+		why |= cause(e.Fd)
+	}
+	return why
+}
+
+func (p *poller) call()  { strike(p.bell) }
+func (p *poller) nudge() { strike(p.seatedBell) }
+
+func strike(bell int) {
+	one := uint64(1)
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(bell), uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one))
+	mustSucceed(errno)
+}
+
+// setClock replaces the time of the next tick.
+func (p *poller) setClock(after time.Duration) {
+	must(unix.TimerfdSettime(p.clock, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(after))}, nil))
+}
+
+// heedSockets says whether bytes that arrive are to wake an idle loop, and whether a seated one.
+func (p *poller) heedSockets(idle, seated bool) {
+	p.heed(p.idle, &p.idleHeeds, idle)
+	p.heed(p.seated, &p.seatedHeeds, seated)
+}
+
+func (p *poller) heed(epoll int, heeds *bool, heed bool) {
+	if heed == *heeds {
+		return
+	}
+	event := edge(heard)
+	if *heeds = heed; !heed {
+		event.Events = 0
+	}
+	must(unix.EpollCtl(epoll, unix.EPOLL_CTL_MOD, p.sockets, event))
+}
+
+func (p *poller) poll(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.census.advance(now)
+	const end = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+	for n := len(p.events); n == len(p.events); {
+		events := ready(p.sockets, p.events[:])
+		n = len(events)
+		for _, e := range events {
+			w := p.watchers[e.Fd]
+			p.census.count(&w.countedIn)
+			w.changed(e.Events&(unix.EPOLLIN|end) != 0, e.Events&end != 0)
+		}
+	}
+}
+
+func (p *poller) watch(fd int, changed func(readable, ended bool)) (stop func(), err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.watchers == nil {
+		return nil, net.ErrClosed
+	}
+	event := &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(fd)}
+	if err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, fd, event); err != nil {
+		return nil, err
+	}
+	p.watchers[event.Fd] = &watcher{changed: changed}
+	return sync.OnceFunc(func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.watchers != nil {
+			must(unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, fd, nil))
+			delete(p.watchers, event.Fd)
+		}
+	}), nil
+}

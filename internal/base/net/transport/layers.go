@@ -1,0 +1,17 @@
+package transport
+
+import (
+	"example.com/catena/internal/base/cpu/prefetch"
+)
+
+// A call passes a dozen objects between a stream and its socket. With thousands of streams none of them is in
+// a cache, so they are asked for together (journal/crowds.md). No read or write may be under way while they are listed.
+
+func readingLayers(conn any) prefetch.Set { return layers(conn, "in", "runRead") }
+
+// WritingLayers returns what a write to the stream passes.
+func WritingLayers(conn any) prefetch.Set { return layers(conn, "out", "runWrite") }
+
+func layers(conn any, own ...string) prefetch.Set {
+	return prefetch.Set{}.With(conn, append(own, "Conn", "conn", "cipher", "aead", "socket", "raw", "fd", "file")...)
+}

@@ -1,0 +1,266 @@
+package transport
+
+import (
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/base/cpu/rounds"
+	"example.com/catena/internal/base/cpu/spin"
+	"example.com/catena/internal/base/memory/buffer"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/base/wake"
+)
+
+// maxDirect is the most that a task writes itself: about 300 µs of work.
+const maxDirect = 1 << 20
+
+// Sender queues frames from many goroutines for one stream. Whatever gathers
+// during a write goes out in the next one, so batches grow with the load and
+// an idle stream adds no delay.
+type Sender struct {
+	limit         atomic.Int64
+	backlog       atomic.Int64 // queued or being written
+	wake, drained wake.Flag
+	// task is nil if only Run writes. wakeTask gives it its place in a round.
+	task     *rounds.Task
+	wakeTask func(*rounds.Task)
+
+	mu     spin.Mutex
+	queued *batch
+	// lease, if set, holds the backlog.
+	lease *ledger.Lease
+
+	// writing is held by whoever writes, and guards the rest.
+	writing sync.Mutex
+	// stream is nil outside Run.
+	stream io.Writer
+	// batch was last taken from queued. Its rest, which begins with unsent, must go first and to the same stream.
+	batch  *batch
+	unsent []byte
+}
+
+// NewSender returns a sender that refuses frames while limit bytes are waiting.
+func NewSender(limit int) *Sender {
+	s := &Sender{wake: wake.New(), drained: wake.New()}
+	s.limit.Store(int64(limit))
+	return s
+}
+
+// NewSenderIn returns a sender whose frames a task of pool writes, once in a round. That
+// leaves to Run what the stream does not take at once, and all of a stream that is no TryWriter.
+// wake is one of the task's methods.
+func NewSenderIn(pool *rounds.Pool, wake func(*rounds.Task), limit int) *Sender {
+	s := NewSender(limit)
+	s.task, s.wakeTask = pool.NewTask(func(time.Time) { s.Flush() }), wake
+	return s
+}
+
+// Charge has the backlog count on an account, which may be nil, until Close. It must come before any frame.
+func (s *Sender) Charge(account *ledger.Account) *Sender {
+	if account != nil {
+		s.lease = new(account.Lease())
+	}
+	return s
+}
+
+// Close drops the queued frames, and refuses further ones. Run must have returned.
+func (s *Sender) Close() {
+	s.limit.Store(0)
+	s.Discard()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lease.Release()
+	s.lease = nil
+}
+
+// Closed reports whether Close has been called.
+func (s *Sender) Closed() bool { return s.limit.Load() == 0 }
+
+// Adopt takes over the lease that was reserved for a frame which has just been queued.
+func (s *Sender) Adopt(lease *ledger.Lease) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lease != nil && lease != nil {
+		// Send has charged for the frame as well.
+		lease.Set(min(lease.Held(), s.Backlog()))
+		s.lease.Set(max(s.lease.Held()-lease.Held(), 0))
+		s.lease.Take(lease)
+		s.chargeLocked()
+	}
+}
+
+func (s *Sender) chargeLocked() {
+	if s.lease != nil {
+		s.lease.Track(s.Backlog())
+	}
+}
+
+// Drained is raised when a large backlog has shrunk.
+func (s *Sender) Drained() <-chan struct{} { return s.drained }
+
+// Send queues a frame whose body is what encode appends. It never blocks, and
+// returns false if the queue is full.
+func (s *Sender) Send(shard cluster.ShardID, encode func([]byte) []byte) bool {
+	return s.SendParts(shard, encode, nil, nil)
+}
+
+// SendParts is Send for a body that goes on with parts, which lie in these buffers. It copies no large one.
+func (s *Sender) SendParts(shard cluster.ShardID, encode func([]byte) []byte, parts [][]byte, in buffer.Retained) bool {
+	queued := s.queue(shard, encode, parts, in)
+	s.Wake()
+	return queued
+}
+
+// Wake has the queued frames written soon.
+func (s *Sender) Wake() {
+	if s.task != nil {
+		s.wakeTask(s.task)
+	} else {
+		s.wake.Raise()
+	}
+}
+
+// SendLater is Send for a frame that goes with the stream's next write, or after Wake or Flush.
+func (s *Sender) SendLater(shard cluster.ShardID, encode func([]byte) []byte) bool {
+	return s.queue(shard, encode, nil, nil)
+}
+
+func (s *Sender) queue(shard cluster.ShardID, encode func([]byte) []byte, parts [][]byte, in buffer.Retained) bool {
+	if s.backlog.Load() >= s.limit.Load() {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.queued == nil {
+		s.queued = idleBatches.Get().(*batch)
+	}
+	b := s.queued.last()
+	start := len(b.bytes)
+	b.bytes = encode(BeginFrame(b.bytes, shard))
+	lent := b.add(parts, in)
+	size := len(b.bytes) - start + lent
+	setFrameSize(b.bytes[start:], size)
+	s.backlog.Add(int64(size))
+	s.chargeLocked()
+	return true
+}
+
+// Flush writes what is queued, as far as that takes no wait, and leaves the rest to Run.
+func (s *Sender) Flush() {
+	if s.Backlog() > 0 && !s.tryWrite() {
+		s.wake.Raise()
+	}
+}
+
+// tryWrite reports whether all that was queued has been written.
+func (s *Sender) tryWrite() bool {
+	if s.Backlog() > maxDirect || !s.writing.TryLock() {
+		return false
+	}
+	defer s.writing.Unlock()
+	if s.stream == nil || len(s.unsent) > 0 {
+		return false
+	}
+	for s.takeBatch(); len(s.unsent) > 0; {
+		piece := len(s.unsent)
+		written := TryWrite(s.stream, s.unsent)
+		if s.advance(written); written < piece {
+			return false
+		}
+	}
+	return true
+}
+
+// Backlog is the number of bytes that have not been written yet.
+func (s *Sender) Backlog() int { return int(s.backlog.Load()) }
+
+// Discard drops the queued frames.
+func (s *Sender) Discard() {
+	if queued := s.take(); queued != nil {
+		s.shrink(queued.drop())
+	}
+}
+
+// Run writes frames until stop is closed or a write fails. Frames that were
+// partly written are lost; Run may then be called again with a new stream.
+func (s *Sender) Run(w io.Writer, stop <-chan struct{}) error {
+	s.setStream(w)
+	defer s.setStream(nil)
+	for {
+		select {
+		case <-s.wake:
+		case <-stop:
+			return nil
+		}
+		if err := s.writeAll(); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Sender) setStream(w io.Writer) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	for s.stream = w; len(s.unsent) > 0; {
+		s.advance(len(s.unsent))
+	}
+}
+
+func (s *Sender) writeAll() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.writeUnsent(); err != nil {
+		return err
+	}
+	s.takeBatch()
+	return s.writeUnsent()
+}
+
+// writeUnsent keeps unsent after a failure, so that no other frame follows a torn one.
+func (s *Sender) writeUnsent() error {
+	for len(s.unsent) > 0 {
+		if _, err := s.stream.Write(s.unsent); err != nil {
+			return err
+		}
+		s.advance(len(s.unsent))
+	}
+	return nil
+}
+
+func (s *Sender) takeBatch() {
+	if s.batch = s.take(); s.batch != nil {
+		s.unsent = s.batch.next()
+	}
+}
+
+func (s *Sender) advance(written int) {
+	s.shrink(written)
+	if s.unsent = s.unsent[written:]; len(s.unsent) > 0 {
+		return
+	}
+	if s.unsent = s.batch.next(); len(s.unsent) == 0 {
+		s.batch.drop()
+		s.batch, s.unsent = nil, nil
+	}
+}
+
+func (s *Sender) shrink(bytes int) {
+	if before := s.backlog.Add(-int64(bytes)) + int64(bytes); before < wire.Large {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.chargeLocked()
+	s.drained.Raise()
+}
+
+func (s *Sender) take() (queued *batch) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	queued, s.queued = s.queued, nil
+	return queued
+}

@@ -1,0 +1,141 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"time"
+
+	"example.com/catena/internal/base/protocol/cluster"
+)
+
+// protocol names the version of the frames, and of the streams that clients and commands open.
+// What servers say to each other has a number of its own, release.Protocol.
+const protocol = "catena/1"
+
+// ClusterHeader carries the ID of the cluster that the caller means to reach.
+const ClusterHeader = "Catena-Cluster"
+
+// Dial opens a stream to the handler at path, which calls Accept. The context
+// bounds only the opening.
+func (n *Network) Dial(ctx context.Context, address, path string, header http.Header) (net.Conn, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL(address, path), nil)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(req.Header, header)
+	nameRelease(req)
+	req.Header.Set("Connection", "Upgrade")
+	req.Header.Set("Upgrade", protocol)
+	conn, err := n.dial(ctx, address, isForPeer(req))
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	stream, err := upgrade(conn, req)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("connect to %s: %w", address, err)
+	}
+	return stream, nil
+}
+
+func upgrade(conn net.Conn, req *http.Request) (net.Conn, error) {
+	if err := req.Write(conn); err != nil {
+		return nil, err
+	}
+	reader := bufio.NewReader(conn)
+	resp, err := http.ReadResponse(reader, req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusSwitchingProtocols {
+		return nil, ResponseError(resp)
+	}
+	stream := newBufferedConn(conn, reader)
+	if s, ok := layer[*socket](conn); ok {
+		s.readFor(stream)
+	}
+	return stream, nil
+}
+
+// Accept takes over the connection of a request made by Dial. On an error it
+// has already answered the request.
+func Accept(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
+	if got := r.Header.Get("Upgrade"); got != protocol {
+		err := fmt.Errorf("the wire format %q is unknown; this process speaks %q", got, protocol)
+		http.Error(w, err.Error(), http.StatusUpgradeRequired)
+		return nil, err
+	}
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return nil, err
+	}
+	tuneStream(conn)
+	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
+	if err = errors.Join(err, conn.SetDeadline(time.Time{})); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	stream := newBufferedConn(conn, buffered.Reader)
+	if stream.place, _ = innermost(conn).(*accepted); stream.place != nil {
+		stream.place.countStream(1)
+	}
+	return stream, nil
+}
+
+// SameCluster answers the request with an error, and returns false, if it is
+// meant for a cluster other than id.
+func SameCluster(w http.ResponseWriter, r *http.Request, id cluster.ID) bool {
+	if want := cluster.ID(r.Header.Get(ClusterHeader)); want != "" && want != id {
+		http.Error(w, fmt.Sprintf("this process belongs to cluster %q, not %q", id, want), http.StatusMisdirectedRequest)
+		return false
+	}
+	return true
+}
+
+// bufferedConn first returns the bytes that were read along with the handshake.
+type bufferedConn struct {
+	net.Conn
+	handshake bytes.Reader
+	// place is nil unless the connection came through a port.
+	place *accepted
+}
+
+// newBufferedConn does not keep the reader, whose buffer would be much of an idle connection's memory.
+func newBufferedConn(conn net.Conn, handshake *bufio.Reader) *bufferedConn {
+	c := &bufferedConn{Conn: asStream(conn)}
+	early, _ := handshake.Peek(handshake.Buffered()) // those bytes are there
+	c.handshake.Reset(bytes.Clone(early))
+	return c
+}
+
+func (c *bufferedConn) NetConn() net.Conn { return c.Conn }
+
+func (c *bufferedConn) TryWrite(p []byte) int { return TryWrite(c.Conn, p) }
+
+func (c *bufferedConn) TryRead(p []byte, again func()) (int, error) {
+	if c.handshake.Len() > 0 {
+		again()
+		return c.handshake.Read(p)
+	}
+	return c.Conn.(tryReader).TryRead(p, again)
+}
+
+func (c *bufferedConn) Read(p []byte) (int, error) {
+	if c.handshake.Len() > 0 {
+		return c.handshake.Read(p)
+	}
+	return c.Conn.Read(p)
+}
