@@ -44,7 +44,7 @@ func Large(t *testing.T) {
 }
 
 // A test's processes wait for much of the time, and take about a core.
-func turns() int { return 3 + runtime.NumCPU()*5/8 }
+func turns() int { return 3 + runtime.NumCPU()*3/8 }
 
 func awaitTurn(t *testing.T, kind string, count int) {
 	t.Helper()
