@@ -17,7 +17,7 @@ import (
 func TestEntriesThatANewerTableLacksAreSetAsideBeforeTheyGo(t *testing.T) {
 	var want []cluster.Entry
 	mem := vfs.NewCrashableMem()
-	l := mustOpen(t, testOptions(mem, nil))
+	l, _ := openDrafting(t, mem)
 	l.Shard(0).SaveHistory(cluster.History{Promised: 1, Table: cluster.EpochTable{{Epoch: 1, Seq: 1}}})
 	for seq := cluster.Seq(1); seq <= 9; seq++ {
 		want = append(want, entryAt(0, cluster.Position{Epoch: 1, Seq: seq}))
