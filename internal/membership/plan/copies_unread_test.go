@@ -1,11 +1,13 @@
 package plan
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/check/knownbug"
 )
 
 // forcedWithout returns a shard that has gone on from half of its history, and the absent node that has the rest.
@@ -88,4 +90,25 @@ func TestWhatAPartlyReadLogHasShownIsNotHeldAgainstIt(t *testing.T) {
 		w.start(m)
 	}
 	w.awaitWhole(time.Minute)
+}
+
+func TestADiscardDoesNotCoverAFileThatIsMadeLater(t *testing.T) {
+	w, m := forcedWithout(t)
+	write := m.copies[0].at(m.copies[0].prefix)
+	m.wipe()
+	m.AsideFiles = []cluster.AsideFile{{Epoch: w.config(0).Epoch}}
+	w.start(m)
+	w.awaitWhole(time.Minute)
+	later := cluster.AsideFile{Epoch: w.config(0).Epoch + 1, Write: write}
+	w.kill(m)
+	w.run(time.Minute)
+	w.commit(w.planner.Commands.Discard(m.Node, nil))
+	m.AsideFiles = append(m.AsideFiles, later)
+	w.start(m)
+	w.awaitWhole(time.Minute)
+	var broken error
+	if len(w.planner.Status.Explain(0).KeptBy) == 0 {
+		broken = errors.New("the later file has no alarm")
+	}
+	knownbug.Shows(t, "a discard also covers unread writes that a node outside the chain sets aside later", broken)
 }
