@@ -2,11 +2,13 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -183,16 +185,35 @@ func (c *Client) Call(ctx context.Context, path string, r Request) error {
 	if c.direct {
 		return c.send(ctx, path, r)
 	}
+	var first *Status
 	for began := time.Now(); ; {
 		// This also learns the addresses to go on with. If it fails, so will the call, which says why.
 		r.Follows = 1
 		if status, err := c.Status(ctx); err == nil {
+			if first = cmp.Or(first, status); path == AcceptLossPath {
+				if err := checkSameChoice(first, status, *r.Shard); err != nil {
+					return err
+				}
+			}
 			r.Follows = max(status.Version, 1)
 		}
 		if err := c.send(ctx, path, r); !isOvertaken(err) || time.Since(began) > renewFor || !sleep.For(ctx, renewFor/50) {
 			return err
 		}
 	}
+}
+
+// checkSameChoice keeps a call from being renewed for another history. After a rebuild, the nodes that are up say which one is meant.
+func checkSameChoice(first, now *Status, shard cluster.ShardID) error {
+	if int(shard) >= len(first.Shards) || !first.Shards[shard].Unsure {
+		return nil
+	}
+	for _, n := range now.Nodes {
+		if n.State.Works() && slices.ContainsFunc(first.Nodes, func(was Node) bool { return was.Name == n.Name && !was.State.Works() }) {
+			return Refuse(fmt.Errorf("node %q has returned since the command was given: see `catena status`, and give the command again if it still applies", n.Name))
+		}
+	}
+	return nil
 }
 
 // send tries each address until one accepts or refuses the call.
