@@ -36,8 +36,15 @@ func (j *recoverer) confirm(s *shard) {
 	}
 	resumes := running == 0 && s.record.LastOpenMembers() != nil && len(j.restart.unheard) == 0
 	// This does not wait for the last member, since the disputing folder forgets its layout once any of its chains has opened.
-	if c := &s.record.Config; resumes && j.restart.disputed && c.Count > 0 && c.Doubt < c.Epoch {
-		j.edit(s, doubtRanges)
+	if c := &s.record.Config; resumes && j.restart.disputed && c.Count > 0 {
+		// The doubt is that of the seal, also if it has yet to come. The shard may have surveyed for its present epoch already.
+		seal := c.Epoch
+		if c.Recovery == nil {
+			seal++
+		}
+		if c.Doubt < seal {
+			j.edit(s, func(r *state.ShardRecord) { r.Config.Doubt = seal })
+		}
 	}
 	if withDisks == len(members) && (resumes || running > 0 && running == len(members)) {
 		j.edit(s, func(r *state.ShardRecord) { r.Unconfirmed = false })

@@ -120,3 +120,12 @@ func TestOneRunningMemberDoesNotVouchForARestartedService(t *testing.T) {
 		w.want(w.state.Shard(0).ForcedAt == 0 == witnessReturns, "it was forced at %d", w.state.Shard(0).ForcedAt)
 	}
 }
+
+func TestADisputeCallsForASurveyAlthoughTheEpochHasHadOne(t *testing.T) {
+	w, ours, theirs := twoChains(t)
+	w.config(0).Count, w.config(1).Count = 2, 2
+	surveyed := w.config(0).Epoch
+	w.config(0).Doubt, theirs[1].Layout = surveyed, 7
+	w.cutPower(slices.Concat(theirs, ours)...)
+	w.want(w.config(0).Open && w.config(0).Doubt > surveyed, "the shard is %+v", w.config(0))
+}
