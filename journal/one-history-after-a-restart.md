@@ -45,6 +45,8 @@ The price is that given-up nodes which return before the shard opens can make th
 
 A model tester killed the chosen nodes just before the command. The word was then bound to no entry, which every history contains, and the shard opened on the one that was given up. A word for the empty history now lapses when any other turns up.
 
+The next one held up the command's own look at the status, while the nodes changed sides. The service refused the call as overtaken, and the client renewed it. It no longer does so for a rebuilt shard once a node has returned. Nodes that change sides before the command starts still make it a word for the other history. The whole cure is a command that names its history, and was not built.
+
 ## A rebuild waits for every stopped node
 
 `recallClosures` and the closures in a registration are gone. The price is one `recover --without` after a rebuild with `--stopped`, also for chains that have kept running.
