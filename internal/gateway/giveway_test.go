@@ -113,8 +113,12 @@ func (n *testNode) wantOverdraft(ctx context.Context) {
 // If each had stallTimeout to itself, those at the end of the queue would wait for longer than a message may.
 func TestAQueueOfStalledSavesHoldsTheOverdraftOnlyOnce(t *testing.T) {
 	t.Parallel()
+	inVirtualTime(t, queueStalledSaves)
+}
+
+func queueStalledSaves(t *testing.T) {
 	const saves = 3 * int(catena.DefaultTimeout/stallTimeout)
-	n, ctx, answers := newTestNode(t, smallFloor), withinAMinute(t), make([]*api.Answer, saves)
+	n, ctx, answers := newVirtualNode(t, smallFloor), withinAMinute(t), make([]*api.Answer, saves)
 	n.wantOverdraft(ctx)
 	var callers sync.WaitGroup
 	for i := range answers {

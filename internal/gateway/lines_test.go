@@ -18,8 +18,12 @@ import (
 )
 
 func TestAStalledShardHoldsUpNoOtherOnAStream(t *testing.T) {
+	inVirtualTime(t, streamToBothShards)
+}
+
+func streamToBothShards(t *testing.T) {
 	for _, size := range []int{10, 75_000} {
-		n := newTestNode(t, floor)
+		n := newVirtualNode(t, floor)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		s, err := n.stub(nil).Stream(ctx)

@@ -38,6 +38,8 @@ type testNode struct {
 	reached sync.Map
 	// slow has a hugeSave take longer than stallTimeout on its way to or from a shard.
 	slow atomic.Bool
+	// dial opens a caller's connection.
+	dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 var sound, held, stalled = partitionOn(0, "p"), partitionOn(0, "h"), partitionOn(1, "p")
@@ -60,8 +62,14 @@ func newTestNodeOn(t *testing.T, network *transport.Network, floor int64) *testN
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := &testNode{t: t, address: listener.Addr().String(), memory: ledger.New(floor)}
-	client, err := catena.NewClient(n.address, nil)
+	n := &testNode{t: t, address: listener.Addr().String(), memory: ledger.New(floor), dial: new(net.Dialer).DialContext}
+	n.serve(network, listener, nil)
+	return n
+}
+
+func (n *testNode) serve(network *transport.Network, listener net.Listener, options *catena.Options) {
+	t := n.t
+	client, err := catena.NewClient(n.address, options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -77,7 +85,6 @@ func newTestNodeOn(t *testing.T, network *transport.Network, floor int64) *testN
 		client.Close()
 		_ = server.Close()
 	})
-	return n
 }
 
 func (n *testNode) serveMap(w http.ResponseWriter, _ *http.Request) {
@@ -90,11 +97,14 @@ func (n *testNode) serveMap(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *testNode) serveShards(w http.ResponseWriter, r *http.Request) {
-	conn, err := transport.Accept(w, r)
-	if err != nil {
-		return
+	if conn, err := transport.Accept(w, r); err == nil {
+		n.serveLink(conn)
 	}
+}
+
+func (n *testNode) serveLink(conn net.Conn) {
 	defer conn.Close()
+	var err error
 	link := &testLink{Conn: conn, node: n}
 	go link.showLife()
 	for frames := transport.NewFrameReader(link); err == nil; {
@@ -220,7 +230,7 @@ func replyTo(request []byte) []byte {
 // stub has connections of its own. dialed, if set, sees each.
 func (n *testNode) stub(dialed func(net.Conn) net.Conn, options ...connect.ClientOption) api.CatenaClient {
 	h2 := &http.Transport{Protocols: new(http.Protocols), DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		conn, err := n.dial(ctx, network, address)
 		if err == nil && dialed != nil {
 			conn = dialed(conn)
 		}
