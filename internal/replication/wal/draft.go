@@ -276,6 +276,13 @@ func (l *Log) prepareDraftsLocked() error {
 	return nil
 }
 
+// LacksDrafts reports whether the keeper has spare drafts to make. Until it has made them, an entry may find none.
+func (l *Log) LacksDrafts() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.err == nil && l.drafts.wanted && len(l.drafts.spare) < spareDrafts
+}
+
 // dropSparesLocked has spares replaced by some that suit the present load and target.
 func (l *Log) dropSparesLocked(unfit func(*draft) bool) {
 	before := len(l.drafts.spare)

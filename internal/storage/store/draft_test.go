@@ -50,8 +50,12 @@ func openLogging(t *testing.T, fs vfs.FS) *loggingReplica {
 	}
 }
 
+// logAll does not outrun the log's keeper, which makes drafts in the background. An entry that finds none is logged whole.
 func (l *loggingReplica) logAll(entries []cluster.Entry) {
 	for _, e := range entries {
+		for l.wal.LacksDrafts() {
+			time.Sleep(time.Millisecond)
+		}
 		l.wal.Await(l.wal.Shard(0).AppendDrafting(e, record.ValuesToDraft(e.Payload)))
 	}
 }
@@ -74,7 +78,13 @@ func savingHistory(t *testing.T, entries, players int) (*history, saves) {
 
 func TestAFlushDoesNotWriteDraftedValuesAgain(t *testing.T) {
 	h, want := savingHistory(t, 400, 400)
-	r := openLogging(t, vfs.NewMem())
+	r := openLogging(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		// The log's keeper is slow to make spares, as on a busy machine.
+		if op.Kind == errorfs.OpFilePreallocate && bytes.HasSuffix([]byte(op.Path), []byte(".draft")) {
+			time.Sleep(10 * time.Millisecond)
+		}
+		return nil
+	})))
 	// The log is ahead of each flush.
 	for end := 100; end <= len(h.log); end += 100 {
 		r.logAll(h.log[r.Applied().Seq:min(end+2, len(h.log))])
