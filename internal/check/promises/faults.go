@@ -75,7 +75,7 @@ func (n *nemesis) run(until time.Time) error {
 	}
 	for {
 		for _, i := range n.random.Perm(len(episodes)) {
-			if time.Now().After(until) || n.ctx.Err() != nil {
+			if n.ctx.Err() != nil || !n.load.goesOn(until) {
 				return n.ctx.Err()
 			}
 			n.sleep(1500)

@@ -29,7 +29,7 @@ type Options struct {
 	Cluster    []string      `help:"Nodes of a running cluster to record from instead, with no faults." xor:"target" required:"" placeholder:"HOST:PORT"`
 	From       string        `help:"An older catena program to start its own cluster with, and to upgrade from amid kills before the other faults." type:"existingfile"`
 	Seed       uint64        `help:"Seed of the calls and the faults." default:"1"`
-	Duration   time.Duration `help:"How long to make calls." default:"3m"`
+	Duration   time.Duration `help:"How long to make calls. They go on for up to 5 minutes more while a kind of answer has yet to occur." default:"3m"`
 	Port       int           `help:"The first of the 16 loopback ports of its own cluster." default:"27000"`
 	Dir        string        `help:"Where to make the run's folder (default: the temporary folder)."`
 	Workers    int           `help:"Sequences of calls at once." default:"48"`
@@ -155,7 +155,10 @@ func recordRunning(ctx context.Context, o *Options, h *history) error {
 	}
 	defer l.close()
 	wait := func() error {
-		rest(ctx, o.Duration)
+		until := time.Now().Add(o.Duration)
+		for rest(ctx, o.Duration); ctx.Err() == nil && l.goesOn(until); {
+			rest(ctx, time.Second)
+		}
 		return ctx.Err()
 	}
 	return steps(func() error { return record(l, func() error { return steps(l.openSpans, wait) }) }, l.audit)
@@ -281,10 +284,7 @@ func tally(calls []*call) map[string]int {
 
 // judge prints what the history holds and each violation in it.
 func judge(o *Options, h *history) error {
-	counts := tally(h.all())
-	tallySpans(counts, h.allSpanning())
-	tallyNames(counts, slices.Concat(h.all(), h.allSpanning()))
-	maps.Copy(counts, h.judged.counts)
+	counts := h.tallyAll()
 	unfed, feedNeeds := h.tallyFeed(counts)
 	var summary []string
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
@@ -303,26 +303,9 @@ func judge(o *Options, h *history) error {
 	if len(violations) > 0 {
 		return fmt.Errorf("%d violations: %s", len(violations), show(broken))
 	}
-	needs := []string{"commit APPLIED", "commit REFUSED", "commit CONFLICT", "commit replays",
-		"update APPLIED", "read APPLIED", "answers by json", "answers by grpc", "answers by batch", "answers by stream", zippedAnswers}
-	if o.Spans > 0 {
-		needs = append(needs, "spanning commit APPLIED", "spanning commit REFUSED", "spanning commit CONFLICT", "spanning update APPLIED", "spanning read APPLIED", "moves between partitions")
-	}
-	needs = slices.Concat(needs, leaseNeeds(o), neighbourNeeds(o), restoreNeeds(o), mixedNeeds(o), typeScriptNeeds(o), feedNeeds)
-	if o.From == "" {
-		needs = append(needs, "counts", "peeks with an outcome", "peeks with none")
-	}
+	needs := slices.Concat(workerNeeds(o), neighbourNeeds(o), restoreNeeds(o), mixedNeeds(o), feedNeeds)
 	if o.Moves && o.Binary != "" {
 		needs = append(needs, viaBackup)
-	}
-	if o.Large > 0 {
-		needs = append(needs, "large APPLIED")
-	}
-	if o.Saves > 0 {
-		needs = append(needs, "32 KiB or more APPLIED")
-	}
-	if o.Disk > 0 {
-		needs = append(needs, "applied after "+diskFull)
 	}
 	for _, needed := range needs {
 		if counts[needed] == 0 {
