@@ -70,7 +70,9 @@ func sweepMember(t *testing.T, ways *regexp.Regexp) {
 
 // A stand-in has no database. With a member that left before the newest writes, its spills make up the shard.
 func sweepStandIn(t *testing.T) {
-	r := newRig(t, testcluster.Options{Settings: launch.Settings{Nodes: 4}, MemberFlags: testcluster.PatientService})
+	// However long the log takes to go round, the stand-in must not become a full copy meanwhile.
+	flags := slices.Concat(testcluster.PatientService, []string{"--stand-in-grace", "24h"})
+	r := newRig(t, testcluster.Options{Settings: launch.Settings{Nodes: 4}, MemberFlags: flags})
 	s := &sweep{rig: r, older: map[string]string{}}
 	s.writeRealm()
 	s.settle()
