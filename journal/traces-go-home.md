@@ -48,9 +48,24 @@ Behind a gap the shard is *unsure*, and the rule of 0.7.0 applies beside the tra
 
 A mark's `From` tells a guest that the home knows what became of all earlier calls. A thaw, a refill and an import ended an old use at the present time, and so lifted the trace of a later, lost one. `Gone` still moves to the present, but `From` stays at the deadline. A copy fences each ID as an erasure does, so it brings only the mark of a use that a trace shows to be over. And a refusal that a loss has brought back now yields to a trace.
 
+## An archive must tell of a loss
+
+A recovery that loses no archived write leaves no gap in the archive. A standby or a restore then had the guests' parts, and neither the traces nor the rule by the clock. A test that was expected to fail showed a resolve that cancelled a paid commit. The copy of a partition lacked the rule too.
+
+| Option | Result |
+|---|---|
+| Treat every forced recovery as a gap in the archive | Costs the standby even when nothing was lost. |
+| Give the loss a record in the feed | The first guess. But a guest's part is older than that record, so a restore to a time between them would lack it. And the feed routes records by partition, which a loss has none of. |
+| Put the time of the last loss into every entry | Sound, but every later restore would go by the clock, even after a whole check. |
+| **Each entry has two times: the last loss with a gap, and the last moment of any check** | Chosen. Neither of the last two was timed. |
+
+The archive cannot pass a lost commit's time until it has read the recovered home, which notes the loss in its first entry with a time. So the first entry that reaches a time knows of every loss that matters to it. A check can begin and end between two waves, so the shard keeps its end, as `Gaps.Checked`.
+
+Every step of a replay has the loss, also those that only stage. So a standby has it without its archive, and cannot lose it apart from the records. A copy has it in the step that empties the partition. The price is that the rule is the whole target's, that a standby keeps it once a round has ended before a check's end, and that an archive which is behind tells of a loss early.
+
 ## What stays
 
-Behind a gap, a call that is undated, new, or from a fast clock can run with other guests. The time of a loss is not in the feed. So a standby, or a restore from an archive, lacks it until the next full backup, and lacks the traces too if its time is before the check's end. To treat every forced recovery as a gap in the archive would cure that, and would cost the standby even when nothing was lost. The guests' own traces always stop a repeat with the same guests.
+Behind a gap, a call that is undated, new, or from a fast clock can run with other guests. A cluster below level 3 takes no loss from an archive's changes, or from the copy of a partition. The guests' own traces always stop a repeat with the same guests.
 
 ## Checks
 

@@ -69,6 +69,8 @@ type Entry struct {
 	Places   []Place   `json:"places"`
 	// Leaps are those of the shards that Through had not passed before this entry.
 	Leaps []feed.Leap `json:"leaps,omitempty"`
+	// Losses are those of all shards so far. No shard's time passes a lost commit before it has noted the loss, so they hold for every time up to Through.
+	Losses feed.Losses `json:"losses,omitzero"`
 	// Servers has the cluster's addresses. Heirs are the standbys that have been promoted, after which no record follows.
 	Servers []string `json:"servers,omitempty"`
 	Heirs   []Site   `json:"heirs,omitempty"`
@@ -407,7 +409,7 @@ var (
 // Next begins the entry that follows.
 func (e *Entry) Next() *Entry {
 	return &Entry{
-		Number: e.Number + 1, Follows: e.Hash, Run: e.Run, Through: e.Through, Level: e.Level, Places: slices.Clone(e.Places),
+		Number: e.Number + 1, Follows: e.Hash, Run: e.Run, Through: e.Through, Level: e.Level, Losses: e.Losses, Places: slices.Clone(e.Places),
 		Blurs: slices.DeleteFunc(slices.Clone(e.Blurs), func(b Blur) bool { return b.Until <= e.Through }),
 		Leaps: slices.DeleteFunc(slices.Clone(e.Leaps), func(l feed.Leap) bool { return l.Until <= e.Through }),
 	}

@@ -52,7 +52,9 @@ type rewinder struct {
 	// The backup lacks the expiring IDs before edge. expiry is as of the time.
 	edge   ids.Millis
 	expiry format.Expiry
-	hash   cluster.Hash
+	// lost is the time of a loss whose traces the partition may lack, or zero.
+	lost ids.Millis
+	hash cluster.Hash
 	// The steps of state make the wanted keys.
 	state stepSpool
 	ids   rewoundIDs
@@ -97,7 +99,7 @@ func RestorePartition(ctx context.Context, c *control.Cluster, o format.Options,
 		// An entry that is added from now on shows that the archive is alive.
 		err = r.scanUntil(ctx, r.Patience, func(entries int) (bool, error) { return entries > 0, nil })
 	}
-	for _, step := range []func(context.Context) error{r.checkRead, r.checkEdge, r.checkVacantEarly, r.run} {
+	for _, step := range []func(context.Context) error{r.checkRead, r.checkEdge, r.checkLoss, r.checkVacantEarly, r.run} {
 		if err == nil {
 			err = step(ctx)
 		}

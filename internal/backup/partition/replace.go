@@ -16,6 +16,7 @@ import (
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/base/text/progress"
 	"example.com/catena/internal/storage/store/engine"
@@ -139,6 +140,22 @@ func (r *replacement) checkEdge(context.Context) error {
 	return nil
 }
 
+// copiedLoss is zero unless the source's calls can come to the copy, and the cluster can note it.
+func (r *replacement) copiedLoss() ids.Millis {
+	if !r.ids.ofCopy || r.Newest().Level < release.Level3 {
+		return 0
+	}
+	return r.lost
+}
+
+// checkLoss refuses a copy that would stop the updates of its whole shard for long.
+func (r *replacement) checkLoss(context.Context) error {
+	if lost := r.copiedLoss(); lost > record.ClockAt(time.Now())+ids.MostAhead {
+		return fmt.Errorf("%s tells of a forced recovery at %s, so the copy's shard would run no update until then; check the clocks, or copy under another name", r.source, format.LastInstant(int64(lost)))
+	}
+	return nil
+}
+
 // checkContent keeps a copy from a partition that its own restore has left unfinished.
 func (r *replacement) checkContent(content record.Content) error {
 	if content == record.Torn && r.As != "" && r.As != r.Partition {
@@ -218,7 +235,7 @@ func (r *replacement) fill(ctx context.Context) error {
 			return context.Cause(sending)
 		}
 	}
-	emptying := &record.LockStep{Act: record.WriteLocked, Effects: record.DeleteAll(r.name)}
+	emptying := &record.LockStep{Act: record.WriteLocked, Lost: r.copiedLoss(), Effects: record.DeleteAll(r.name)}
 	if r.origin != r.ID {
 		emptying.Foreign = r.newest
 	}

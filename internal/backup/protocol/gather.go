@@ -50,4 +50,6 @@ type PlaceRead struct {
 	// Leap is the shard's last. NeverOn says that it has had no feed, as when a forced recovery has emptied it.
 	Leap    feed.Leap `json:",omitzero"`
 	NeverOn bool      `json:",omitzero"`
+	// Losses are the shard's, once the records had been read.
+	Losses feed.Losses `json:",omitzero"`
 }

@@ -1,15 +1,19 @@
 package restore_test
 
 import (
+	"encoding/json"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"example.com/catena"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
+	"example.com/catena/internal/storage/store/record"
 )
 
 func TestAnArchiveMixesNoHistoriesAfterAForcedRecovery(t *testing.T) {
@@ -56,4 +60,77 @@ func TestAnArchiveGoesOnAfterAShardWasEmptied(t *testing.T) {
 	_, at := old.tick()
 	archiver.stop()
 	old.run("restore", dir, "--check-only", "--at", stamp(at))
+}
+
+func TestAnArchiveTellsOfALossThatLeavesNoGapInIt(t *testing.T) {
+	testcluster.Long(t)
+	old, dir := start(t, launch.Settings{Nodes: 3, Replicas: 1, MinCopies: 1, Shards: 3}), filepath.Join(t.TempDir(), "archive")
+	realms := testcluster.PartitionsByShard("realm-", 3)
+	home, guest := realms[0], realms[1]
+	old.run("feed", "--keep", "1h")
+	old.commit(catena.NewTxn(home).Add("gold", 5))
+	old.archiveTo(dir).stop()
+
+	node, earlier := must(old.Chain(t.Context(), 0))[0], filepath.Join(t.TempDir(), "earlier")
+	check(t, errors.Join(node.Stop(patience), os.CopyFS(earlier, os.DirFS(node.Dir)), node.Start(), old.WaitWhole(t.Context())))
+	old.commit(catena.NewTxn(home).WithID(catena.NamedID("prize")).Add("gold", -1).In(guest).Add("gold", 1))
+	eventually(t, "the guest is paid", func() bool { return old.gold(guest) == 1 })
+	paid := time.Now()
+	epoch := must(old.Status(t.Context())).Shards[0].Epoch
+	node.Kill()
+	check(t, errors.Join(os.RemoveAll(node.Dir), os.Rename(earlier, node.Dir), node.Start(), old.WaitUp(t.Context())))
+	eventually(t, "the shard is back", func() bool {
+		old.command("", io.Discard, "accept-loss", "0")
+		status, err := old.Status(t.Context())
+		return err == nil && status.Shards[0].Epoch > epoch && status.Shards[0].Available
+	})
+	resolve := func(s *site, name string) error {
+		_, err := s.client.Resolve(t.Context(), home, catena.NamedID(name))
+		return err
+	}
+	if err := resolve(old, "prize"); !errors.Is(err, catena.ErrTooOld) {
+		t.Fatalf("after the check the resolve gave %v", err)
+	}
+	_, checked := old.tick()
+	archiver := old.spawn("backup", "--follow", dir)
+	old.awaitMetric("archive", checked)
+	archiver.stop()
+
+	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
+	for _, flags := range [][]string{nil, {"--partition", home, "--as", home}} {
+		before, after := start(t, alone), start(t, alone)
+		before.run(append([]string{"restore", dir, "--at", stamp(paid)}, flags...)...)
+		if err := resolve(before, "prize"); !errors.Is(err, catena.ErrTooOld) {
+			t.Errorf("with %q and a time before the check, the resolve gave %v", flags, err)
+		}
+		after.run(append([]string{"restore", dir}, flags...)...)
+		if lost, unused := resolve(after, "prize"), resolve(after, "unused"); !errors.Is(lost, catena.ErrTooOld) || errors.Is(unused, catena.ErrTooOld) {
+			t.Errorf("with %q and a time after the check, the resolves of the lost name and of a new one gave %v and %v", flags, lost, unused)
+		}
+	}
+}
+
+func TestAStandbyAndACopyKeepTheRuleOfACheckWithAGap(t *testing.T) {
+	testcluster.Long(t)
+	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
+	old, dir, archiver := archived(t, 1)
+	standby, copied := start(t, alone), start(t, alone)
+	standby.follow(dir)
+	old.commit(catena.NewTxn("realm").Add("gold", 1))
+	// An import is the quickest way to such a state.
+	loss := record.LossRow([]byte("realm"), record.ClockAt(time.Now()))
+	line := must(json.Marshal(map[string]any{"partition": "realm", "id_bytes": loss.Name, "outcome_bytes": loss.Value.Bytes}))
+	if _, code := old.command(string(line)+"\n", t.Output(), "import"); code != 0 {
+		t.Fatalf("the import exits with %d", code)
+	}
+	_, at := old.tick()
+	standby.awaitMetric("standby", at)
+	archiver.stop()
+	standby.run("promote", "--without-archive", "--accept-loss")
+	copied.run("restore", old.backup(), "--partition", "realm", "--as", "realm")
+	for name, s := range map[string]*site{"source": old, "standby": standby, "copy": copied} {
+		if _, err := s.client.Resolve(t.Context(), "realm", catena.NamedID("prize")); !errors.Is(err, catena.ErrTooOld) {
+			t.Errorf("in the %s the resolve gave %v", name, err)
+		}
+	}
 }

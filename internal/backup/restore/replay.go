@@ -14,6 +14,7 @@ import (
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 )
@@ -194,10 +195,15 @@ func (r *replay) round(ctx context.Context, before int64, last uint64) (done boo
 	end := record.ReplayPoint{From: to, To: to, Entry: after.stored()}
 	// As in Expiry.edge, the command's clock keeps shard times that were all ahead from spoiling the restore.
 	edge := ids.Millis(max(min(to-1, time.Now().UnixMilli())-newest.Window.Milliseconds(), 0))
+	// Every step has the loss, so no shard has taken or staged a record without it.
+	var lost ids.Millis
+	if r.Newest().Level >= release.Level3 {
+		lost = ids.Millis(newest.Losses.At(to))
+	}
 	pass := func(stages bool) error {
 		return parallel.Do(ctx, len(shards), r.Parallel, func(ctx context.Context, i int) error {
 			j := r.newJob(shards[i], p)
-			j.Floors, j.Stages, j.Step.Edge = floors[j.Shard], stages, edge
+			j.Floors, j.Stages, j.Step.Edge, j.Step.Lost = floors[j.Shard], stages, edge, lost
 			return r.replayInto(ctx, sections[j.Shard], end, j)
 		})
 	}

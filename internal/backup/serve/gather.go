@@ -109,6 +109,7 @@ func (g *gatherer) readPlace(p changes.Place) (protocol.PlaceRead, error) {
 		}
 		g.lease.Set(g.memory() + g.reader.Size())
 	}
+	read.Losses = db.Database().Tail.View().Losses
 	// Turning a feed off raises its floors to the shard's version and time.
 	state := db.FeedState()
 	read.Leap, read.NeverOn = state.Leap, !state.On() && (state.Floors.Records < p.Version || state.Floors.Time == 0)

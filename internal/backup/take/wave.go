@@ -77,6 +77,7 @@ func takeReads(e *format.Entry, reads []protocol.PlaceRead) error {
 		switch read := reads[i]; read.Status {
 		case changes.Served:
 			p.Time, p.BlurFrom = max(p.Time, read.Time), cmp.Or(p.BlurFrom, read.BlurFrom)
+			e.Losses = e.Losses.Join(read.Losses)
 			// The short ones are the steps from wave to wave that follow a leap.
 			if l := read.Leap; l.Until > max(e.Through, l.From+format.ClockSlack) && !slices.Contains(e.Leaps, l) {
 				e.Leaps = append(e.Leaps, l)

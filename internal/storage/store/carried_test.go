@@ -40,7 +40,7 @@ var fates = map[string]fate{
 	"Inherited": {inCarried, inCarried, "as its backup", "it has no holds"},
 	"Copied":    {inCarried, "with each marker", "with each marker", "with each marker"},
 	"Lost":      {"only a checked shard gives one", "it has only checked shards", "with each trace", "it has only checked shards, with their traces"},
-	"Gaps":      {inCarried, inCarried, "as its backup", "as LossRow"},
+	"Gaps":      {inCarried, inCarried, "as its backup, and with each step", "as LossRow"},
 	"Resumed":   {inCarried, "the restore sets it", "the restore sets it", "deadlines are absolute"},
 }
 

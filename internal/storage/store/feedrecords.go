@@ -69,7 +69,7 @@ func (s *Shard) publishFeed() {
 		s.Database().Tail.Publish(&feed.View{
 			State: m.Feed, Version: m.FeedEnd(), Time: int64(m.Time), Ranges: m.Ranges, Incoming: m.Moves.In,
 			Empty: m.Origin.Stage == record.Empty, Restoring: m.Origin.Stage == record.Restoring,
-			Came: int64(m.RowsCame()), Lacks: int64(m.Gaps.Lacks),
+			Came: int64(m.RowsCame()), Lacks: int64(m.Gaps.Lacks), Losses: m.Losses(),
 		})
 	}
 }

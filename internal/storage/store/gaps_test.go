@@ -1,14 +1,12 @@
 package store
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"example.com/catena/internal/base/protocol/changes"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
-	"example.com/catena/internal/check/knownbug"
 	"example.com/catena/internal/storage/store/feed"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
@@ -87,14 +85,34 @@ func TestAReplayThatEndsBeforeACheckCancelsNoCallThatAGuestHasApplied(t *testing
 	b.wait(time.Second)
 	b.tellOfLoss()
 	page := must(older.ReadFeed(new(feed.Reader), &changes.Question{Raw: true}, place, feed.Budget{Bytes: 1 << 20}))
-	end := record.ReplayPoint{Count: 1}
-	step := must(record.DecodeStep(record.EncodeStep(&record.Replay{Backup: "b", Next: end, Records: page.Records}, older.clock.Wall)))
+	end, lost := record.ReplayPoint{Count: 1}, older.Database().Tail.View().Losses.At(page.Time)
+	step := must(record.DecodeStep(record.EncodeStep(&record.Replay{Backup: "b", Next: end, Lost: ids.Millis(lost), Records: page.Records}, older.clock.Wall)))
 	standby.commitRecords(step, &record.FinishReplay{Backup: "b", At: end})
 	resolve := commitAt(startClock.Wall, 1)
 	resolve.Kind, resolve.Ops, resolve.Name = wire.KindResolve, nil, []byte("order")
-	var wrong error
-	if got := standby.outcome(resolve); got.Status != wire.TooOld {
-		wrong = fmt.Errorf("the resolve got %+v", got)
+	standby.answersWith(wire.TooOld, "the resolve", resolve)
+}
+
+func TestAFeedTellsOfALossForTheTimesBeforeItsCheckOrAfterAGap(t *testing.T) {
+	for _, gap := range []bool{false, true} {
+		b := newBranches(t)
+		b.home.commitRecords(&record.SetFeed{Settings: hourOfFeed})
+		b.wait(time.Second)
+		b.tellOfLoss()
+		lost := b.home.clock.Wall.UnixMilli()
+		b.wait(time.Second)
+		b.home.commitRecords(new(b.home.Check()).End(gap))
+		b.home.flush()
+		b.home.reopen()
+		b.home.write(add("other", 1))
+		ended, after := b.home.clock.Wall.UnixMilli(), int64(0)
+		if gap {
+			after = lost
+		}
+		for before, want := range map[int64]int64{lost - 500: lost - 500, ended: ended, ended + 1: after} {
+			if got := b.home.Database().Tail.View().Losses.At(before); got != want {
+				t.Errorf("with gap %v, the records before %d go with the loss %d, want %d", gap, before, got, want)
+			}
+		}
 	}
-	knownbug.Shows(t, "an archive does not tell of a forced recovery that has lost no archived write", wrong)
 }

@@ -27,6 +27,7 @@ type View struct {
 	Empty, Restoring bool
 	// Came and Lacks are as in record.Gaps.
 	Came, Lacks int64
+	Losses      Losses
 }
 
 // Tail has a database's records that are not on disk yet. The methods that add belong to the shard's owner.

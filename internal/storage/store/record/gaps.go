@@ -3,6 +3,7 @@ package record
 import (
 	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/storage/store/feed"
 	"example.com/catena/internal/storage/store/ids"
 )
 
@@ -17,6 +18,8 @@ type Gaps struct {
 	Came ids.Millis
 	// Lacks is past the last sign that a guest lives on whose parts no shard has.
 	Lacks ids.Millis
+	// Checked is past the end of the last check, and so past every trace that it has brought.
+	Checked ids.Millis
 }
 
 func (*Gaps) kind() recordKind { return kindGaps }
@@ -24,14 +27,16 @@ func (*Gaps) kind() recordKind { return kindGaps }
 func (g *Gaps) apply(r *Reader) { r.meta.raiseGaps(*g) }
 
 func (g *Gaps) append(b []byte) []byte {
-	return appendUvarints(b, uint64(g.Unsure), uint64(g.Came), uint64(g.Lacks))
+	return appendUvarints(b, uint64(g.Unsure), uint64(g.Came), uint64(g.Lacks), uint64(g.Checked))
 }
 
-func (g *Gaps) decode(d *wire.Decoder) { *g = Gaps{decodeMillis(d), decodeMillis(d), decodeMillis(d)} }
+func (g *Gaps) decode(d *wire.Decoder) {
+	*g = Gaps{decodeMillis(d), decodeMillis(d), decodeMillis(d), decodeMillis(d)}
+}
 
 // Join returns the gaps of both.
 func (g Gaps) Join(o Gaps) Gaps {
-	return Gaps{max(g.Unsure, o.Unsure), max(g.Came, o.Came), max(g.Lacks, o.Lacks)}
+	return Gaps{max(g.Unsure, o.Unsure), max(g.Came, o.Came), max(g.Lacks, o.Lacks), max(g.Checked, o.Checked)}
 }
 
 func (m *Meta) raiseGaps(to Gaps) {
@@ -61,4 +66,37 @@ func (m *Meta) Unsure() ids.Millis {
 		return max(m.Gaps.Unsure, m.Lost.Before)
 	}
 	return m.Gaps.Unsure
+}
+
+// Losses returns what a copy that is made from the feed must know.
+func (m *Meta) Losses() feed.Losses {
+	l := feed.Losses{Unsure: int64(m.Unsure()), Unchecked: int64(m.Gaps.Checked)}
+	if m.Lost.Since != 0 {
+		l.Unchecked = int64(m.Time + 1)
+	}
+	return l
+}
+
+// hasLoss is set in a byte of a step if the time of a loss follows. No level below 3 has that.
+const hasLoss = 0x80
+
+func appendWithLoss(b []byte, first byte, lost ids.Millis) []byte {
+	if lost != 0 {
+		first |= hasLoss
+	}
+	return appendUnlessZero(append(b, first), uint64(lost))
+}
+
+func decodeWithLoss(d *wire.Decoder) (first byte, lost ids.Millis) {
+	if first = d.Byte(); first&hasLoss != 0 {
+		lost = decodeMillis(d)
+	}
+	return first &^ hasLoss, lost
+}
+
+func levelOfLoss(lost ids.Millis) release.Level {
+	if lost != 0 {
+		return release.Level3
+	}
+	return release.Level0
 }

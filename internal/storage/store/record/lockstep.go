@@ -6,7 +6,9 @@ import (
 
 	"example.com/catena/internal/base/protocol/changes"
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -49,6 +51,8 @@ type LockStep struct {
 	Seen wire.Version
 	// Foreign is the last version that the partition had in another cluster.
 	Foreign wire.Version
+	// Lost is as in Carried, for a copy that brings IDs.
+	Lost ids.Millis
 	// IDs are rows among the named IDs, with their verdicts as bytes, or missing. Each leaves the fence of a forgotten ID.
 	IDs []txn.Write
 	// Receipt is logged with an OpenRestored, as that of a Rewrite.
@@ -63,18 +67,21 @@ func DeleteAll(partition []byte) Effects {
 
 func (*LockStep) kind() recordKind { return kindLockStep }
 
+func (s *LockStep) rowsNeed() release.Level { return levelOfLoss(s.Lost) }
+
 // Grows reports whether the step takes space on the disk.
 func (s *LockStep) Grows() bool { return len(s.IDs)+len(s.Writes) > 0 }
 
 func (s *LockStep) changes() bool { return s.Grows() || len(s.Prefixes) > 0 }
 
 func (s *LockStep) append(payload []byte) []byte {
-	payload = appendUvarints(s.Lock.Append(append(payload, byte(s.Act))), uint64(s.Seen), uint64(s.Foreign))
+	payload = appendUvarints(s.Lock.Append(appendWithLoss(payload, byte(s.Act), s.Lost)), uint64(s.Seen), uint64(s.Foreign))
 	return s.Effects.append(wire.AppendBytes(appendIDRows(payload, s.IDs), s.Receipt))
 }
 
 func (s *LockStep) decode(body *wire.Decoder) {
-	*s = LockStep{Act: LockAct(body.Byte()), Lock: decodeLock(body), Seen: wire.Version(body.Uvarint()), Foreign: wire.Version(body.Uvarint())}
+	act, lost := decodeWithLoss(body)
+	*s = LockStep{Act: LockAct(act), Lost: lost, Lock: decodeLock(body), Seen: wire.Version(body.Uvarint()), Foreign: wire.Version(body.Uvarint())}
 	s.IDs, s.Receipt = decodeIDRows(body), body.Bytes()
 	if s.Effects.decode(body); !s.valid() || !validIDRows(s.Partition, s.IDs) {
 		body.Fail()
@@ -85,25 +92,25 @@ func (s *LockStep) valid() bool {
 	return s.Act >= TakeLock && s.Act <= GiveUpLock && s.Foreign <= cluster.LastInherited && (!s.changes() || s.Act == WriteLocked && s.Content != Intact)
 }
 
-func appendIDRows(payload []byte, ids []txn.Write) []byte {
-	payload = appendUvarints(payload, uint64(len(ids)))
-	for i := range ids {
-		payload = ids[i].Value.Append(wire.AppendBytes(payload, ids[i].Key))
+func appendIDRows(payload []byte, named []txn.Write) []byte {
+	payload = appendUvarints(payload, uint64(len(named)))
+	for i := range named {
+		payload = named[i].Value.Append(wire.AppendBytes(payload, named[i].Key))
 	}
 	return payload
 }
 
-func decodeIDRows(body *wire.Decoder) (ids []txn.Write) {
+func decodeIDRows(body *wire.Decoder) (named []txn.Write) {
 	for n := body.Uvarint(); n > 0 && body.Err() == nil; n-- {
 		id := txn.Write{Key: body.Bytes()}
 		id.Value.Decode(body)
-		ids = append(ids, id)
+		named = append(named, id)
 	}
-	return ids
+	return named
 }
 
-func validIDRows(partition []byte, ids []txn.Write) bool {
-	return !slices.ContainsFunc(ids, func(id txn.Write) bool { return !(&NamedID{partition, id.Key, id.Value}).valid() })
+func validIDRows(partition []byte, named []txn.Write) bool {
+	return !slices.ContainsFunc(named, func(id txn.Write) bool { return !(&NamedID{partition, id.Key, id.Value}).valid() })
 }
 
 func (s *LockStep) apply(r *Reader) {
@@ -124,6 +131,7 @@ func (s *LockStep) apply(r *Reader) {
 		r.setLock(s.Partition, 0, nil)
 	}
 	s.Effects.apply(r)
+	r.meta.raiseGaps(Gaps{Unsure: s.Lost})
 	for _, id := range s.IDs {
 		(&NamedID{s.Partition, id.Key, id.Value}).apply(r)
 		r.meta.Copied = max(r.meta.Copied, CopiedIn(&id.Value))

@@ -30,7 +30,11 @@ const WholeHistory ids.Millis = 1
 
 func (*Loss) kind() recordKind { return kindLoss }
 
-func (l *Loss) apply(r *Reader) { r.meta.Lost = *l }
+func (l *Loss) apply(r *Reader) {
+	if r.meta.Lost = *l; l.Before == 0 {
+		r.meta.raiseGaps(Gaps{Checked: r.meta.Time + 1})
+	}
+}
 
 func (l *Loss) append(b []byte) []byte {
 	return appendUnlessZero(appendUvarints(b, uint64(l.Before), uint64(l.Era)), uint64(l.Since))

@@ -69,7 +69,9 @@ type Replay struct {
 	Next   ReplayPoint
 	Rows   uint64
 	// Edge is the least that the ID window's is afterwards.
-	Edge    ids.Millis
+	Edge ids.Millis
+	// Lost is as in Carried.
+	Lost    ids.Millis
 	Records []byte
 
 	// decode sets the number of records, their highest version, and what their rows bring.
@@ -82,13 +84,15 @@ func (*Replay) kind() recordKind { return kindReplay }
 
 func (p *Replay) append(payload []byte) []byte {
 	payload = p.Next.append(p.At.append(wire.AppendBytes(payload, p.Backup)))
-	return append(appendUvarints(append(payload, byte(p.At.Phase)), p.Rows, uint64(p.Edge)), p.Records...)
+	return append(appendUvarints(appendWithLoss(payload, byte(p.At.Phase), p.Lost), p.Rows, uint64(p.Edge)), p.Records...)
 }
 
 func (p *Replay) decode(body *wire.Decoder) {
 	*p = Replay{Backup: decodeBackupName(body)}
 	p.At.ReplayPoint, p.Next = decodeReplayPoint(body), decodeReplayPoint(body)
-	p.At.Phase, p.Rows, p.Edge, p.Records = Phase(body.Byte()), body.Uvarint(), decodeMillis(body), body.Rest()
+	phase, lost := decodeWithLoss(body)
+	p.Lost, p.needs = lost, levelOfLoss(lost)
+	p.At.Phase, p.Rows, p.Edge, p.Records = Phase(phase), body.Uvarint(), decodeMillis(body), body.Rest()
 	sound := true
 	err := changes.Each(p.Records, func(r *changes.Record) {
 		p.Count, p.Version, sound = p.Count+1, max(p.Version, r.Version), sound && p.takeRecord(r)
@@ -153,6 +157,7 @@ func (p *Replay) apply(r *Reader) {
 	m.Origin.Replayed.ReplayPoint, m.Version = p.Next, max(m.Version, p.Version)+wire.Version(p.Count)
 	m.Time, m.Horizon.Edge = max(m.Time, ids.Millis(p.Next.To)), max(m.Horizon.Edge, p.Edge)
 	p.raise(m)
+	m.raiseGaps(Gaps{Unsure: p.Lost})
 	if r.Level >= release.Level2 {
 		m.Inherited = max(m.Inherited, p.Version)
 	}
