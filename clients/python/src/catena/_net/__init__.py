@@ -1,0 +1,1 @@
+"""Finding nodes, and getting calls to them."""

@@ -1,0 +1,84 @@
+"""Fetches the change feed. Each page is asked for when the caller wants it, so an empty one is as fresh as a read."""
+
+import asyncio
+import time
+from copy import copy
+
+import grpc
+from google.protobuf.any_pb2 import Any
+from google.protobuf.empty_pb2 import Empty
+from google.protobuf.unknown_fields import UnknownFieldSet
+
+from .._errors import CatenaError, Retryable, error_of, invalid
+from ..v1 import catena_pb2 as pb
+from .directory import Contact, Directory
+from .dispatcher import MAX_PATIENCE, pause_after
+from .survey import Unreachable
+
+_WAIT_MS = 1000
+# A node may work on a page for so many seconds, as on a long way with nothing wanted on it. Pings show that it is alive.
+_LONGEST_PAGE = 13
+# No node would take a request that has got one of these.
+_HOPELESS = (grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNIMPLEMENTED)
+_DETAILS_OF_STATUS = 3
+
+
+def _failure_of(error: grpc.aio.AioRpcError) -> CatenaError:
+    status = dict(list(error.trailing_metadata() or ())).get("grpc-status-details-bin", b"")
+    # The schema of a status is in no package that the client needs otherwise.
+    fields = UnknownFieldSet(Empty.FromString(status))
+    for field in (fields[i] for i in range(len(fields))):
+        if field.field_number == _DETAILS_OF_STATUS:
+            return error_of(pb.ChangesResponse.FromString(Any.FromString(field.data).value))
+    return invalid(error.details()) if error.code() in _HOPELESS else Retryable(error.details())
+
+
+class Follower:
+    """Goes on from the last cursor, at another node after any failure that may pass."""
+
+    def __init__(self, directory: Directory, request: pb.ChangesRequest, patience: float) -> None:
+        self._directory, self._request, self._patience = directory, request, patience
+        self._contact: Contact | None = None
+        self._last: Contact | None = None
+
+    async def next_page(self, timeout: float) -> pb.ChangesResponse:
+        deadline, failures = time.monotonic() + timeout, 0
+        while True:
+            try:
+                return await self._fetch(min(self._patience * 2 ** min(failures, 10), MAX_PATIENCE))
+            except (ConnectionError, Retryable) as error:
+                self._check_cluster()
+                if isinstance(error, Unreachable) and error.hopeless and error.stranger:
+                    raise error.stranger from None
+                if time.monotonic() > deadline:
+                    raise Retryable(f"the time ran out: {error}", reason="DEADLINE") from error
+            await self.leave()
+            await asyncio.sleep(pause_after(failures))
+            failures += 1
+
+    async def leave(self) -> None:
+        if self._contact:
+            self._last, self._contact = self._contact, None
+            await self._last.channel.close()
+
+    async def _fetch(self, patience: float) -> pb.ChangesResponse:
+        contact = self._contact = self._contact or await self._directory.connect(self._last, ping_timeout=patience)
+        self._directory.refresh(contact)
+        self._check_cluster()
+        changes = contact.channel.unary_unary(
+            "/catena.v1.Catena/Changes", pb.ChangesRequest.SerializeToString, pb.ChangesResponse.FromString
+        )
+        try:
+            timeout = _LONGEST_PAGE + patience
+            page: pb.ChangesResponse = await changes(self._request, metadata=contact.metadata, timeout=timeout)
+        except grpc.aio.AioRpcError as error:
+            raise _failure_of(error) from None
+        self._check_cluster()
+        self._request.cursor = page.cursor
+        if page.caught_up:
+            self._request.wait_ms = _WAIT_MS
+        return page
+
+    def _check_cluster(self) -> None:
+        if self._directory.dispute:
+            raise copy(self._directory.dispute)

@@ -1,0 +1,194 @@
+"""What the client sends and reports for each series of answers."""
+
+import asyncio
+import math
+import unittest
+from collections.abc import Callable
+from contextlib import suppress
+from datetime import datetime
+from typing import Any
+
+from rig import APPLIED, BREAK, LONG, SILENCE, failure, fake, in_loop, until
+
+import catena
+from catena import Conflict, Invalid, NamedId, Refused, Retryable, TooOld, Txn, Unknown, WrongCluster
+from catena.v1 import catena_pb2 as pb
+
+LOST, BUSY, FROZEN = failure("UNKNOWN", "DEADLINE"), failure("RETRYABLE", "OVERLOADED"), failure("RETRYABLE", "FROZEN")
+CANCELLED = failure("REFUSED", "CANCELLED")
+
+
+def trade() -> Txn:
+    return Txn("p").with_id("order").spend("gold", 1)
+
+
+class Outcomes(unittest.TestCase):
+    @in_loop
+    async def test_each_attempt_has_the_same_id_and_beginning(self) -> None:
+        async with fake(BUSY, LOST, BREAK, FROZEN, APPLIED) as node, node.client() as client:
+            txn = trade()
+            with self.assertRaises(Unknown):
+                await client.commit(txn)
+            await asyncio.sleep(0.01)
+            self.assertEqual((await client.commit(txn)).version, 7)
+            self.assertEqual([call.commit for call in node.calls], [node.calls[0].commit] * 5)
+            self.assertTrue(node.calls[0].commit.began_at_ms)
+            self.assertEqual(node.pins, {"fake"})
+
+    @in_loop
+    async def test_only_a_recorded_outcome_ends_a_doubt(self) -> None:
+        endings: list[tuple[pb.Answer, type[catena.CatenaError], type[catena.CatenaError]]] = [
+            (FROZEN, Retryable, Unknown),
+            (failure("CONFLICT"), Conflict, Unknown),
+            (failure("INVALID", "BAD_REQUEST"), Invalid, Unknown),
+            (failure("INVALID", "ID_REUSED"), Invalid, Invalid),
+            (failure("REFUSED", "MISSING"), Refused, Refused),
+            (failure("TOO_OLD"), TooOld, TooOld),
+            (failure("OUTCOME_UNSPECIFIED", "FROZEN"), Unknown, Unknown),
+            (pb.Answer(), Unknown, Unknown),
+        ]
+        for last, sure, doubtful in endings:
+            firsts: list[tuple[pb.Answer | str, type[catena.CatenaError]]] = [(BUSY, sure), (LOST, doubtful), (BREAK, doubtful)]
+            for first, kind in firsts:
+                async with fake(first, last) as node, node.client() as client:
+                    txn = trade()
+                    # The doubt stays with the transaction.
+                    for _ in range(2):
+                        with self.subTest(first=first, last=last), self.assertRaises(kind) as raised:
+                            await client.commit(txn)
+                        self.assertEqual(raised.exception.id, NamedId("order"))
+
+    @in_loop
+    async def test_a_call_takes_one_offer_and_none_in_doubt(self) -> None:
+        first, second = (failure("TOO_OLD", offer=time) for time in (1000, 2000))
+        async with fake(first, second, APPLIED) as node, node.client() as client:
+            txn = trade()
+            with self.assertRaises(TooOld):
+                await client.commit(txn)
+            await client.commit(txn)
+            self.assertEqual([call.commit.began_at_ms for call in node.calls[1:]], [1000, 1000])
+        for doubt in (LOST, BREAK):
+            async with fake(doubt, first, APPLIED) as node, node.client() as client:
+                with self.assertRaises(TooOld):
+                    await client.commit(trade())
+        async with fake(APPLIED, first, APPLIED) as node, node.client() as client:
+            await client.commit(txn := trade())
+            with self.assertRaises(TooOld):
+                await client.commit(txn)
+
+    @in_loop
+    async def test_a_cancelled_commit_stays_in_doubt(self) -> None:
+        async with fake(SILENCE, FROZEN) as node, node.client() as client:
+            task = asyncio.create_task(client.commit(txn := trade()))
+            await until(lambda: node.calls)
+            task.cancel()
+            await asyncio.wait([task])
+            with self.assertRaises(Unknown):
+                await client.commit(txn)
+
+    @in_loop
+    async def test_closing_leaves_only_a_sent_write_unknown(self) -> None:
+        async with fake(SILENCE) as node, node.client() as client:
+            write, read = asyncio.create_task(client.commit(trade())), asyncio.create_task(client.get("p", "k"))
+            await until(lambda: len(node.calls) == 2)
+            await client.close()
+            endings = await asyncio.gather(
+                write, read, client.commit(trade()), client.resolve("p", "order"), return_exceptions=True
+            )
+            self.assertEqual(list(map(type, endings)), [Unknown, Retryable, Retryable, Unknown])
+
+    @in_loop
+    async def test_the_deadline_ends_a_call(self) -> None:
+        async with fake(SILENCE) as node, node.client() as client:
+            # On a slow machine the time can run out before the call is sent.
+            with self.assertRaisesRegex(Unknown, "the time ran out"):
+                while not node.calls:
+                    with suppress(Retryable):
+                        await client.commit(trade(), timeout=0.2)
+
+    @in_loop
+    async def test_a_silent_node_is_left(self) -> None:
+        async with fake(SILENCE, APPLIED) as node, node.client(patience=0.1) as client:
+            self.assertEqual((await client.commit(trade())).version, 7)
+
+    @in_loop
+    async def test_calls_share_a_message(self) -> None:
+        async with fake(APPLIED) as node, node.client() as client:
+            await asyncio.gather(*(client.commit(Txn("p").add("n", 1)) for _ in range(100)))
+            self.assertEqual((node.messages, len({call.commit.expiring_id for call in node.calls})), (1, 100))
+
+    @in_loop
+    async def test_an_update_in_doubt_resolves_before_it_gives_up(self) -> None:
+        for last in (APPLIED, CANCELLED, FROZEN):
+            runs = iter([1])
+
+            async def once(run: catena.AsyncRun, runs: Any = runs) -> None:
+                run.add("n", 1 // next(runs, 0))
+
+            async with fake(LOST, failure("CONFLICT"), last) as node, node.client() as client:
+                [ending] = await asyncio.gather(client.update("p", once), return_exceptions=True)
+                want = catena.Result if last is APPLIED else ZeroDivisionError if last is CANCELLED else Unknown
+                self.assertIsInstance(ending, want)
+                self.assertEqual(node.calls[2].resolve.expiring_id, node.calls[0].commit.expiring_id)
+
+    @in_loop
+    async def test_another_cluster_gets_no_call(self) -> None:
+        async with fake(APPLIED, cluster_id="ours") as ours, fake(APPLIED, cluster_id="theirs") as theirs:
+            async with theirs.client(cluster_id="ours") as client:
+                with self.assertRaisesRegex(WrongCluster, "belongs to theirs"):
+                    await client.commit(trade())
+            both = [theirs.address, ours.address]
+            async with catena.AsyncClient(both, timeout=LONG) as client:
+                with self.assertRaisesRegex(WrongCluster, "correct the addresses"):
+                    await client.commit(trade())
+            async with catena.AsyncClient(both, cluster_id="ours", timeout=LONG) as client:
+                await client.commit(trade())
+            self.assertEqual(theirs.calls, [])
+
+
+class BadInput(unittest.TestCase):
+    def test_it_is_named_and_nothing_is_sent(self) -> None:
+        txn: Any = Txn("p")
+        api: Any = catena
+        # No call gets as far as the network.
+        client = api.Client("127.0.0.1:17099")
+        mistakes: list[tuple[str, Callable[[], object]]] = [
+            ("partition is empty", lambda: Txn("")),
+            ("key must be str or bytes, not NoneType", lambda: txn.put(None, "v")),
+            ("value must be str or bytes, not int", lambda: txn.put("k", 5)),
+            ("lone surrogate", lambda: txn.put("\ud800", "v")),
+            ("must be an int, not float", lambda: txn.add("k", 1.5)),
+            ("must be an int, not bool", lambda: txn.add("k", True)),
+            ("floor must be an int", lambda: txn.add("k", -1, floor=None)),
+            ("amount must be from", lambda: txn.add("k", 2**63)),
+            ("spend must be from 0", lambda: txn.spend("k", -1)),
+            ("ttl must be", lambda: txn.put_for("k", "v", math.nan)),
+            ("no time zone", lambda: txn.expire_at("k", datetime(2100, 1, 1))),
+            ("request ID must be", lambda: txn.with_id(None)),
+            ("request ID is empty", lambda: txn.with_id("")),
+            ("over the limit of 128", lambda: txn.with_id("é" * 65)),
+            ("version 7", lambda: catena.ExpiringId("8c0f6b1e-3f5a-4c1d-9b7e-2a6d4e8f0c13")),
+            ("condition must be", lambda: txn.require(None)),
+            ("prefix must be", lambda: api.Scan(None)),
+            ("limit must be from 0", lambda: catena.Scan(limit=-1)),
+            ("not HOST:PORT", lambda: catena.Client("http://db1:7400")),
+            ("cluster ID is empty", lambda: catena.Client("db1:7400", cluster_id="")),
+            ("cannot use", lambda: catena.Client("db1:7400", tls=catena.Tls("", "", ""))),
+            ("timeout must be", lambda: client.get("p", "k", timeout=0)),
+            ("keys must be a list", lambda: client.read("p", get="gold")),
+            ("scan must be of the type Scan", lambda: client.scan("p", "gold/")),
+            ("over the limit of 8 MiB", lambda: client.commit(Txn("p").put("k", bytes(10 << 20)))),
+            ("needs an AsyncClient", lambda: client.update("p", asyncio.sleep)),
+            ("start of a feed", lambda: next(client.changes("yesterday"))),
+            ("share must be from 0 to 3", lambda: next(client.changes("now", catena.Feed(share=(4, 4))))),
+        ]
+        with client:
+            for message, mistake in mistakes:
+                with self.subTest(message), self.assertRaisesRegex(Invalid, message):
+                    mistake()
+
+    def test_a_client_keeps_to_one_event_loop(self) -> None:
+        client = catena.AsyncClient("127.0.0.1:17099")
+        asyncio.run(client.close())
+        with self.assertRaisesRegex(RuntimeError, "event loop"):
+            asyncio.run(client.get("p", "k"))
