@@ -110,7 +110,7 @@ func TestOneRunningMemberDoesNotVouchForARestartedService(t *testing.T) {
 		w.commit(w.planner.Restarted(), nil)
 		w.run(time.Minute)
 		e := w.planner.Status.Explain(0)
-		w.want(!e.Available && len(e.RecoversWithout) == 2, "the shard does not wait for a second member: %+v", e)
+		w.want(!e.Available && len(e.RecoversWithout) == 2 && strings.Contains(e.Problem, "since the membership service restarted"), "the shard does not wait for a second member: %+v", e)
 		if witnessReturns {
 			w.startAll(ours[0])
 		} else {
@@ -128,4 +128,16 @@ func TestADisputeCallsForASurveyAlthoughTheEpochHasHadOne(t *testing.T) {
 	w.config(0).Doubt, theirs[1].Layout = surveyed, 7
 	w.cutPower(slices.Concat(theirs, ours)...)
 	w.want(w.config(0).Open && w.config(0).Doubt > surveyed, "the shard is %+v", w.config(0))
+}
+
+func TestASuspendedChainStillNeedsItsWitnesses(t *testing.T) {
+	w, ours, _ := twoChains(t)
+	w.kill(ours[:2]...)
+	w.elect()
+	w.commit(w.planner.Restarted(), nil)
+	w.planner.sync()
+	w.planner.repairer.suspend(w.planner.shards[0])
+	w.commit(w.planner.change(), nil)
+	w.run(time.Minute)
+	w.want(!w.config(0).Open, "it has gone on from one member: %+v", w.config(0))
 }

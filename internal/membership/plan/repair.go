@@ -318,7 +318,9 @@ func (j *repairer) severed(s *shard, a, b *node) bool {
 // members, so that they stay full, and is never opened. A member that hears of it stops the chain.
 func (j *repairer) suspend(s *shard) {
 	if s.record.Config.Open {
-		j.set(s, nextEpoch(s.record, s.record.Config.Members))
+		next := nextEpoch(s.record, s.record.Config.Members)
+		next.Unconfirmed = j.unwitnessed(s)
+		j.set(s, next)
 	}
 }
 

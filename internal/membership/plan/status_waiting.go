@@ -56,6 +56,8 @@ func (j *Status) explainKept(s *shard, e *Explanation) {
 
 func (j *Status) explainRecovery(s *shard, e *Explanation) {
 	switch {
+	case !s.record.Unsure && j.unwitnessed(s):
+		e.note("too few of its members have been heard since the membership service restarted")
 	case !s.record.Unsure:
 		e.note("no full member stayed up")
 	case s.record.Config.Recovery.Assembly == nil:
