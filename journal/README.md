@@ -22,6 +22,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 |---|---|
 | [client](client.md) | The Go client and the gateway |
 | [typescript-client](typescript-client.md) | The client for Node.js |
+| [python-client](python-client.md) | The client for Python |
 | [batches](batches.md) | Batches and streams for other languages |
 | [reads](reads.md) | Confirmed reads against leases |
 | [scans](scans.md) | Scans that cost what they return |
