@@ -48,6 +48,22 @@ Behind a gap the shard is *unsure*, and the rule of 0.7.0 applies beside the tra
 
 A mark's `From` tells a guest that the home knows what became of all earlier calls. A thaw, a refill and an import ended an old use at the present time, and so lifted the trace of a later, lost one. `Gone` still moves to the present, but `From` stays at the deadline. A copy fences each ID as an erasure does, so it brings only the mark of a use that a trace shows to be over. And a refusal that a loss has brought back now yields to a trace.
 
+That was not all. A model tester found three more ways in which a mark lifts the trace of a use that its home never knew.
+
+| Way | State |
+|---|---|
+| A resolve or a refusal with a shorter keep ends | Fixed at level 3. An outcome that changed nothing has left no trace, so its end does not raise `From`. |
+| A copy brings a home that lacks the trace, behind a gap or from another backup than the guest's | Open, with a test. The copy's fence is an erasure's, and covers every call so far. |
+| A thaw at level 2 | Open, with a test. Release 0.7.0 reads only `From`, so that must move with the end. |
+
+By the code, a commit of that name with other guests or none, and a call that begins after its own ID's end, raise `From` in the same way. Neither was run.
+
+**The kind remains because `From` is a time.** It speaks for every use that began earlier, and a home with older rows cannot know them all. A simpler design, not yet tried, gives a home no way to speak of a use that it does not have:
+
+- Lift by identity. A mark keeps the beginning of the last use that was applied with guests, as the trace has it, and a Prepare carries that. A guest lifts only the trace with that very beginning. Fences then only turn calls away, so thaws, copies and resolves can move them freely. `endOvertaken` and the two meanings of `From` go.
+- The open point is a guest that an earlier use paid and the last did not. With a keep, its trace ends by itself a minute after its ID, so only a quick reuse waits. For a name that is kept for good, the erasure must delete the traces in the guests that its row lists.
+- Simpler still, lift nothing: a trace ends by its own deadline, or by that erasure. The Prepare then needs no fence. The price is that a name cannot pay the same guest again for up to a minute after its end, unless the Commit brings the guest the ID's exact end. Try this one first.
+
 ## An archive must tell of a loss
 
 A recovery that loses no archived write leaves no gap in the archive. A standby or a restore then had the guests' parts, and neither the traces nor the rule by the clock. A test that was expected to fail showed a resolve that cancelled a paid commit. The copy of a partition lacked the rule too.
