@@ -157,6 +157,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 | Entry | Subject |
 |---|---|
+| [closing-the-known-losses](closing-the-known-losses.md) | The fixes after 0.7.0: what testers found in them, the checks, and the score |
 | [where-features-meet](where-features-meet.md) | The hunt for bugs after 0.6.0: what was checked, and what is open |
 | [mixed-run](mixed-run.md) | The promise checker with all features at once, and which check catches each undone fix |
 | [simulator-mixes](simulator-mixes.md) | IDs, restores, moves and the feed in the simulator |

@@ -1,0 +1,66 @@
+# Closing the known losses of 0.7.0
+
+Release 0.7.0 had 26 scripts that showed a loss, a wrong answer or an outage. This entry has what spans the fixes: how they were checked, what the checks found, and what is open. Each mechanism has [its own entry](README.md). (h) marks what only another model saw.
+
+An earlier attempt had left its fixes on a branch that no longer exists. Of its testers' four finds, only the number is on record, so they could not be taken up.
+
+## New mechanisms bring new bugs
+
+Each mechanism went to a model tester for 30 minutes as soon as it was merged, and each repair went to another. All finds are theirs (h).
+
+| Part | Finds | What came of them |
+|---|---|---|
+| Damaged bytes, and whole pages | 5 | Fixed. One silent loss came from the fix for a full pool, which took an unreadable value for a torn one |
+| Read errors, after that repair | 3 | Fixed, with a fourth. No tester has had that second repair |
+| Promotions, archives and restarts | 7 | Fixed |
+| The same, after that repair | 6 | Five fixed, three of them by deleting a rule. One is an exception: a cede that only lost logs knew of |
+| Request IDs | 7 | Five fixed. Two are exceptions: an ID that ended under 0.6.0, and a keyless partition in a whole export |
+| The same, after that repair | 6 | See [traces-go-home](traces-go-home.md) and the known issues |
+
+No tester came back empty, so the list of losses is not closed. Nearly every find was a place where a fix **guessed**: whose archive a slot was, that a stored proof still held, that a missing `User-Agent` meant one client, that a running member had missed nothing. The repairs that lasted deleted the guess, and paid with a wait or an upgrade step.
+
+## Three small ones
+
+- **The feed's oldest start** went on at a range's new shard after a forced recovery, and so left out records that were kept. Half of those went with the disk, so an error is the only true answer.
+- **CUBIC takes a privilege** where BBR is the default. A line in the log would leave the deployment on BBR. Every process may have Reno, which CUBIC follows on short paths anyway, so that is the second choice. Its latency was not measured.
+- **`statx`** gets no fallback. The manual and the error name Linux 4.11.
+
+## Judged to be no bugs
+
+- `feed-oldest-always-too-old` once failed on a crowded machine. A consumer that needs longer than its head start is overtaken, and `TOO_OLD` is then true. The script held in both later runs.
+- [Unknown outcomes on slow disks](bugs/unknown-on-slow-disks.md) are an overload of hot keys (h).
+
+The two bugs of large nodes, in the filters and in the collector, wait for the work on large data.
+
+## The scripts
+
+At 3c59b428, all 26 held. Of the 212 of earlier fixes, 198 held as they were.
+
+| The others | Why | With that mended |
+|---|---|---|
+| Five | Their proxies look for a request at the start of a connection, which now has the offer of checksums | Hold |
+| Five | They pass `--keep-values`, which is gone | Hold |
+| `cross-scans-leave-no-room-for-gets` | It pages by hand, and so meets the break that the changelog names | Holds with `paged` |
+| `level-old-head-names-no-level`, `public-typescript-named-id-invalid-in-upgrade`, `split-restart-forgets-old-client` | They need a server or client from before 0.7.0 | Lapsed |
+
+## The score
+
+Nine nodes of 2 cores and 1,498 clients, as in `scripts/crowd.py`, in turn on an idle machine. These are the local trades' p99s in ms. The first run of 0.7.0 gave no result, since its load ended after the common start. No call failed, and each audit passed.
+
+| Trades/s | 3db67af6 | 4f570760 |
+|---|---|---|
+| 35,000 | 10.2, 14.5 | 12.1, 6.2, 5.9 |
+| 42,000 | 6.4, 6.8 | 8.0, 7.6, 12.4 |
+| 49,000 | 10.7, 8.2 | 9.1, 7.1, 6.7 |
+| 56,000 | 23.3, 10.3 | 35.8, 15.8, 9.3 |
+| Score | 42,000, 49,000 | 49,000, 49,000, 56,000 |
+
+So the entries' checksums and the splits cost nothing that these runs can show. They have TLS, so the checked connections were not timed. Lower rates miss now and then in both builds, which points to a stall and not to a lack of CPU.
+
+## CI
+
+With all stages at once, beside other work, the load reached 500 and a dozen tests failed. In three groups, with 15 clusters at once in place of 23, the first run passed in 927 s. That misses the aim of 12 minutes. The plain tests take 6 minutes, the store under the race detector 5 with most cores idle, and the clusters under it 4. Starting the store's pass earlier is the next thing to try.
+
+## An open stall in the simulator
+
+Seed 200000814 at 6a8c2bc2 never settles. Its one replica has no room to apply, and the flush that would make room waits for a long read that defers changes. That read never ends. It probably waits for the head's window, which only applying can open; that part is read, not proved. Whether 0.7.0 has the same is not known.
