@@ -23,7 +23,7 @@ The scan's request names the partition in a new field. A head that does not know
 
 The price is a line for each ID of the last window, and a read of all the shard's expiring IDs for the export of one partition. Neither was timed. Two exports of one state also no longer match as text, since each replica orders those IDs by its own flushes. My first guess was that sorting would do. A standby's edge differs from its source's too, which failed one test.
 
-A model tester found that a partition without keys gets no row, so an ID that had expired in the source runs in a target with a longer window. The source has nothing of that partition's name. The only cures are about all partitions: raising the edge of every shard in the target, which would end the target's own IDs early, or refusing the import until the windows' difference has passed. Neither was built, and the guarantees name the case. That is a judgement: the refusal would be safe, at the price of barring the usual way to a longer window.
+A model tester found that a partition without keys gets no row, so an ID that had expired in the source runs in a target with a longer window. The source has nothing of that partition's name. The only cures are about all partitions: raising the edge of every shard in the target, which would end the target's own IDs early, or refusing the import until the windows' difference has passed. Neither was built, and the known issues name the case. That is a judgement: the refusal would be safe, at the price of barring the usual way to a longer window.
 
 ## An applied outcome replaces a refusal
 
