@@ -52,3 +52,29 @@ Seven were weaker, and are restored. None showed a bug in the product.
 ## A restore to a time
 
 Two tests expected failures for orders that [are not guaranteed](../docs/guarantees.md#not-guaranteed). They now restore, and demand what is promised. Commits in turn come back as a prefix. Amid overlapping commits, a restore has all that were answered and none that were sent later. Both fail if a restore goes 400 ms too far. With wrong clocks the commits are 2 s apart, which assumes that each node has made one trip to the service in about a second.
+
+## Later changes
+
+Another model, which had written none of them, checked the later changes up to the commit "Let no outcome that changed nothing lift a trace", and the tests that were restored above. It skipped the regrouping of `base`. It only read, and ran and changed no test.
+
+Four are weaker and **not restored**. Three of them were changed after they had [failed on an overloaded machine](ci-time.md#tests-that-failed-at-a-load-of-500). None drops a check for a lost write or a wrong answer.
+
+| Weaker | How | What would restore it |
+|---|---|---|
+| `probeLarge` | 48 writes, six at a time, had 30 s in all and now have up to 240 s. A line that stays stuck still fails. One that moves only when a timeout fires, say every 20 s, now passes. The cause of the failure was only inferred, so such a fault is not ruled out | The one limit, on a machine that is not overloaded |
+| `TestTheCAIsReplacedWithoutARestart` | Its steps, its audit and its demand of no errors are the same. But a stall used to fill the client's queue at 4,000 calls a second, and so fail the test. Now 256 callers wait for up to 3 minutes, and the calls that fall due meanwhile are dropped as late, which is not counted. Asynchronous calls no longer meet a change of CA, though they still meet drains and restarts under TLS | Asynchronous calls, on such a machine |
+| `TestAFullClusterSaysSoAndTakesANewNode` | Slightly. Writes alone must still end in refusals. But that all eight shards say so, and show no room, is now demanded only after 8 MiB more is taken. The new node's part is stricter | Demanding that status before the space is taken |
+| The writes of `TestLargeHoldsOfAHomeThatIsDownLeaveRoomForOthers` | When the reads came back, both cases got up to a minute of the test's own clock to end. They had one second. Only the reads were said to need more. Every call must now be answered, which is stricter | One second for the writes |
+
+| Others | Verdict |
+|---|---|
+| `promisecheck` goes on for want of an answer | As strict for every promise, and the faults go on too. The same kinds of answer are needed, but they may take 5 minutes longer to occur |
+| The tests of drafts | The same limits and checks. All five now wait for spares, so they no longer meet by chance an entry that finds none |
+| Two tests of stalled shards, in virtual time | The same checks. They use pipes in place of sockets, and only waiting counts against their limits |
+| The sweep's stand-in, and `.ci/run` | As strict. No harm, stage or package is dropped, and the Python client's own script lints it |
+| `TestARestartedServiceStepsAsideOnlyIfAMemberIsUnheard` | New rule: one member does not vouch for a restarted service. Its unheard case kills one member in place of two. A new test demands the wait with two, but does not check the step aside |
+| A promotion that is repeated after `retire`, and the slot without a name | New rules, as said above |
+| The replay that ends before a check, the log's entries that are set aside, and the wait for a witness | Stricter. An expected failure must now pass, the entries have drafts, and the wait must be named |
+| The three restored tests of a cut | `TestCutIsOneInstant` is as it was. The others follow the new rules above. The unbroken hold may now be tried again, and the third closes a connection in place of killing a command |
+| The other restored tests | As strict as the first table says |
+| The two tests of a restore to a time | Stricter than expected failures that could also pass. With a pause of 5 ms between commits, a restore that is off by less than that may go unseen |
