@@ -56,11 +56,13 @@ func Export(ctx context.Context, c *control.Cluster, out io.Writer, o ExportOpti
 		keys.Store(lines.lines - lines.idRemnants)
 		return lines.flush(err)
 	}
+	var lastLoss ids.Millis
 	for i, part := range cut.Parts {
 		wanted := engine.Selection{KeysOnly: true, Partition: []byte(partition)}
 		if o.IDs {
 			wanted, lines.edge = engine.Selection{Exported: true, Of: []byte(partition)}, part.Edge
 			lines.earliest, lines.lost = part.Earliest, part.Lost
+			lastLoss = max(lastLoss, part.Lost)
 		}
 		lines.enter([]byte(partition))
 		err := part.Scan(ctx, wanted, func(block []byte) error {
@@ -89,6 +91,9 @@ func Export(ctx context.Context, c *control.Cluster, out io.Writer, o ExportOpti
 			return 0, fmt.Errorf("the export is incomplete: %w", err)
 		}
 		finished.Add(1)
+	}
+	if partition == "" && lastLoss != 0 {
+		lines.addWholeLoss(lastLoss)
 	}
 	return keys.Load(), lines.finish()
 }
@@ -140,6 +145,8 @@ type lineWriter struct {
 	// earliest is the shard's earliest call, lost as in record.Carried, and partition that of the newest line.
 	earliest, lost ids.Millis
 	partition      []byte
+	// first is the partition of the first line.
+	first string
 }
 
 func (w *lineWriter) add(r *record.Row) error {
@@ -180,6 +187,8 @@ func (w *lineWriter) addMarker(partition []byte, row txn.Write) {
 func (w *lineWriter) addLine(r *record.Row) {
 	if w.lines > 0 {
 		w.endLine(firstBookend, w.lines == 1)
+	} else {
+		w.first = string(r.Partition)
 	}
 	w.pending = appendFields(w.pending, r)
 	if w.lines++; r.Kind == record.NamedIDRow && r.IsFence() {

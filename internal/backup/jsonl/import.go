@@ -11,9 +11,11 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/backup/namedids"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/base/text/progress"
+	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 )
 
@@ -26,6 +28,8 @@ type ImportOptions struct {
 	// These two are called if the input has IDs, the first before anything is stored.
 	MayEditIDs func(needs release.Level) error
 	NewEditor  func() *namedids.Editor
+	// Owners is called if the input is a whole export of a cluster that has had a loss.
+	Owners func() (cluster.Owners, error)
 	// Progress takes lines for people.
 	Progress io.Writer
 }
@@ -104,6 +108,7 @@ func (m *importer) adoptIDs() error {
 	var (
 		mu        sync.Mutex
 		overruled []string
+		lastLoss  ids.Millis
 	)
 	editor.Overruled = func(partition string, name []byte) {
 		mu.Lock()
@@ -117,8 +122,12 @@ func (m *importer) adoptIDs() error {
 		if !r.isID() {
 			return nil
 		}
+		lastLoss = max(lastLoss, wholeLossIn(r.asID()))
 		return editor.Adopt(r.asID())
 	}))
+	if err == nil && lastLoss != 0 && m.Into == "" {
+		err = m.spreadLoss(lastLoss)
+	}
 	stop()
 	// Clients may have acted on the refusals, and a second run would not find them.
 	for _, id := range overruled {

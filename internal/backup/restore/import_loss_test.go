@@ -1,0 +1,48 @@
+package restore_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/catena"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
+	"example.com/catena/internal/storage/store/record"
+)
+
+func TestOnlyAWholeExportGivesItsLossToEveryShard(t *testing.T) {
+	testcluster.Parallel(t)
+	source, target := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}), start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 4})
+	imports := func(s *site, lines string, flags ...string) {
+		t.Helper()
+		if _, code := s.command(lines, t.Output(), append([]string{"import"}, flags...)...); code != 0 {
+			t.Fatalf("the import exits with %d", code)
+		}
+	}
+	const homes = 32
+	stopped := func(name string) (n int) {
+		for i := range homes {
+			if _, err := target.client.Resolve(t.Context(), fmt.Sprint("home", i), catena.NamedID(name)); errors.Is(err, catena.ErrTooOld) {
+				n++
+			}
+		}
+		return n
+	}
+	// An import is the quickest way to a shard with a gap and no keys.
+	loss := record.LossRow([]byte("home0"), record.ClockAt(time.Now()))
+	imports(source, string(must(json.Marshal(map[string]any{"partition": "home0", "id_bytes": loss.Name, "outcome_bytes": loss.Value.Bytes}))))
+	whole := source.run("export", "-")
+
+	imports(target, source.run("export", "-", "--partition", "home0"))
+	imports(target, whole, "--partition", "home0")
+	if n := stopped("first"); n == 0 || n == homes {
+		t.Errorf("after the imports of one partition, %d of %d homes have the loss", n, homes)
+	}
+	imports(target, whole)
+	if n := stopped("second"); n != homes {
+		t.Errorf("after the whole import, %d of %d homes have the loss", n, homes)
+	}
+}
