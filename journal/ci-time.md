@@ -67,10 +67,7 @@ None of these failures showed a fault of the product.
 | Test | Cause | Fix, and why it is as strict |
 |---|---|---|
 | Three runs of `promises` proved too little | They got 8 to 28 final answers to spanning commits, or 3 to peeks | The calls and the faults go on, for up to 5 minutes more, until the workers have met each kind of answer. The demands are the same, and no calm time is added to meet them |
-| `TestPromisesHoldForLargeValues` | 48 writes of 1.5 MiB shared one limit of 30 s. The small probes took 2.7 s, against 0.1 s when calm, and every shard was whole. The history was gone, so the cause is inferred | Each write has the 30 s, as each small one has. A shard that takes no large write for that long still fails. The rate of all 48 is no longer demanded |
 | `TestAnyHarmToANodesFilesGivesNoOlderAnswer/stand-in` | The log took over 5 minutes to go round, so the stand-in rightly became a full copy and had no spills | Its grace is a day. The harms and checks are the same |
-| `TestAFullClusterSaysSoAndTakesANewNode` | The disks got room back 2 to 4 s after they were full, when the last refusal had passed | Every replica flushes after each refusal, and other programs then take 8 MiB more. The new node must relieve fuller disks |
-| `TestTheCAIsReplacedWithoutARestart` | The client shed asynchronous calls that the machine was too slow for, as documented | The calls are blocking, and so are never shed. Each must still be applied or refused. The tests of `drain` keep asynchronous calls |
 | `TestAStalledShardHoldsUpNoOtherOnAStream` | The sound shard was silent for half a second, which is a stall | Virtual time, over pipes. It still fails if stalled calls count against the stream's share |
 | `TestAQueueOfStalledSavesHoldsTheOverdraftOnlyOnce` | The queue took longer than the 10 s that a message may wait | Virtual time. It still fails if a line forgets that a call has given way |
 | `TestAFlushDoesNotWriteDraftedValuesAgain` | An entry that finds no spare draft is logged whole. With 10 ms for each spare, the flushes wrote 14 MB of 16 | It waits for the spares, and keeps the slow keeper. The flushes wrote 783,270 bytes in each of five runs, against the same limit |
@@ -79,6 +76,8 @@ I suspected that the new rules for credits and IDs had made conflicts rarer. The
 
 For the drafts I first waited only after a miss, until another shard got a draft. That left 1.0 to 1.5 MB against a limit of 1.6 MB, and so still rested on luck.
 
+Three more failed at that load: `TestPromisesHoldForLargeValues`, `TestAFullClusterSaysSoAndTakesANewNode` and `TestTheCAIsReplacedWithoutARestart`. Their fixes (141975e2, ac5a94bc, eed79028) were [weaker than the tests](review-tests-of-level-3.md), and were undone. They pass at CI's own load, and still rest on some speed.
+
 ## Not done
 
-The tests of commands and backups still start real processes. A node cannot run under `testing/synctest` without another network layer, and running side by side gave most of the gain. The run has not been timed on a calm machine, or on two cores.
+The tests of commands and backups still start real processes. A node cannot run under `testing/synctest` without another network layer, and running side by side gave most of the gain. The run has not been timed on two cores. [Its stages now run in three groups](closing-the-known-losses.md#ci).

@@ -78,3 +78,5 @@ Four are weaker and **not restored**. Three of them were changed after they had 
 | The three restored tests of a cut | `TestCutIsOneInstant` is as it was. The others follow the new rules above. The unbroken hold may now be tried again, and the third closes a connection in place of killing a command |
 | The other restored tests | As strict as the first table says |
 | The two tests of a restore to a time | Stricter than expected failures that could also pass. With a pause of 5 ms between commits, a restore that is off by less than that may go unseen |
+
+The four weaker ones have since been put back as they were.

@@ -30,7 +30,7 @@ func giveDisk(t *testing.T, taken int64) func(*launch.Command) {
 	}
 }
 
-// fillUp writes until a write is still refused after every replica has flushed, which gives room back.
+// fillUp writes until a write is still refused once the flushes have had time to end.
 func (s shell) fillUp(value []byte) {
 	client, err := catena.NewClient(s.cluster, &catena.Options{Timeout: patience})
 	s.must(err)
@@ -45,7 +45,6 @@ func (s shell) fillUp(value []byte) {
 			s.Fatal(err)
 		}
 		refusals++
-		s.ok("verify")
 		time.Sleep(time.Second)
 	}
 }
@@ -71,12 +70,6 @@ func TestAFullClusterSaysSoAndTakesANewNode(t *testing.T) {
 	s, base := newShell(t, c.Address()), "http://"+c.Nodes()[0].Address
 	s.prints("7\n", "add", "realm", "gold", "7", "--id", "first")
 	s.fillUp(make([]byte, 256<<10))
-	// Merges and the log may yet give some space back. Other programs take more than that, so the disks stay full.
-	for _, node := range c.Nodes() {
-		switches := fault.Switches{Self: node.Address, DiskSize: smallDisk, DiskTaken: smallDisk / 16}
-		s.must(switches.Write(node.Dir + ".faults"))
-		s.must(syscall.Kill(node.PID(), fault.Signal))
-	}
 	_, err := c.Wait(s.ctx, func(status *admin.Status) error {
 		if status.OutOfRoom() < len(status.Shards) {
 			return fmt.Errorf("not all shards are out of room: %s", status.Problem)

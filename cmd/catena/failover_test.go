@@ -32,10 +32,6 @@ type load struct {
 func startLoad(s shell) *load { return startLoadWithin(s, time.Second) }
 
 func startLoadWithin(s shell, timeout time.Duration) *load {
-	return startLoadVia(s, timeout, bench.ViaAsync)
-}
-
-func startLoadVia(s shell, timeout time.Duration, via bench.Via) *load {
 	client, err := catena.NewClient(s.cluster, &catena.Options{Timeout: timeout, Network: s.network()})
 	s.must(err)
 	s.Cleanup(client.Close)
@@ -47,14 +43,13 @@ func startLoadVia(s shell, timeout time.Duration, via bench.Via) *load {
 		case catena.Unknown:
 			l.unknown.Add(1)
 		}
-		// A late call was never made. Asynchronous ones have slots for minutes, so they are late only if this process has had no core.
+		// An open loop has slots for minutes, so it is late only if this process has had no core.
 		if e, _ := errors.AsType[*catena.Error](c.Err); c.Outcome != catena.Applied && c.Outcome != catena.Refused && e != bench.ErrLate {
 			l.firstFailure.CompareAndSwap(nil, new(c.Err))
 			l.failed.Add(1)
 		}
 	}}
 	config.Realms, config.Players, config.Retries, config.Refusals = len(l.latest), 50, 0.1, 0.05
-	config.Via = via
 	l.bench, err = bench.New(config)
 	s.must(err)
 	s.must(l.bench.Load(s.ctx))

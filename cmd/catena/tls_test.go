@@ -251,8 +251,7 @@ func TestTheCAIsReplacedWithoutARestart(t *testing.T) {
 	testcluster.Long(t)
 	c := tlsCluster(t)
 	s, next := asAdmin(t, c), certs.Local(t.TempDir())
-	// A client sheds asynchronous calls that the machine is too slow for, but never blocking ones.
-	load := startLoadVia(s, patience, bench.ViaBlocking)
+	load := startLoadWithin(s, patience)
 	s.must(next.Make())
 	old := certs.Local(t.TempDir())
 	s.must(os.CopyFS(string(old), os.DirFS(string(c.Certs()))))

@@ -95,14 +95,13 @@ func (l *workload) probeLarge() error {
 	if len(l.large) == 0 {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience/3)
+	defer cancel()
 	value := expand(fmt.Sprint("probe*", 3*mebibyte/2))
-	group, all := errgroup.WithContext(context.Background())
+	var group errgroup.Group
 	group.SetLimit(shards)
 	for i := range 2 * len(l.large) {
 		group.Go(func() error {
-			// Each write has the time that a small one has. One limit for all would measure the machine's speed.
-			ctx, cancel := context.WithTimeout(all, patience/3)
-			defer cancel()
 			txn := catena.NewTxn(fmt.Sprint(l.prefix, "probe-", i)).WithID(catena.NamedID(fmt.Sprint(l.tags.Add(1)))).Put("large", value)
 			for {
 				_, err := l.clients[i%len(l.clients)].client.Commit(ctx, txn)

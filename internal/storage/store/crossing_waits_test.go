@@ -108,8 +108,13 @@ func TestLargeHoldsOfAHomeThatIsDownLeaveRoomForOthers(t *testing.T) {
 			o.carryAll()
 			o.want(tag, wire.Applied, 0)
 
+			if o.lose = nil; name == "writes" {
+				o.pass(time.Second)
+				o.wantNothingPending()
+				return
+			}
 			// The reads take turns at the memory for their votes, so some stay parked while others' letters travel.
-			o.lose, o.leavesParked = nil, true
+			o.leavesParked = true
 			for o.pass(time.Second); len(o.replies) < int(o.tags); o.pass(cluster.Tick) {
 				var calls []Call
 				o.until(func() bool {
