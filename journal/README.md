@@ -143,6 +143,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | [archive](archive.md) | Continuous backup, restore to a time or of one partition, and the standby |
 | [ceding-and-backlog](ceding-and-backlog.md) | Why a promotion writes into the old cluster's logs, and why an archive's backlog is held |
 | [refills-and-imports](refills-and-imports.md) | What a refill, an import and a copy must bring |
+| [a-loss-in-a-whole-export](a-loss-in-a-whole-export.md) | Why a whole export's loss goes to every shard |
 | [import](import.md) | An import that replaces nothing |
 | [freeze](freeze.md) | Stopping a cluster's writes |
 | [retiring](retiring.md) | Retiring a cluster |

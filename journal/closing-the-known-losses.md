@@ -15,7 +15,7 @@ Each mechanism went to a model tester for 30 minutes as soon as it was merged, a
 | Promotions, archives and restarts | 7 | Fixed |
 | The same, after that repair | 6 | Five fixed, three of them by deleting a rule. One is an exception: a cede that only lost logs knew of |
 | Request IDs | 7 | Five fixed. An ID that ended under 0.6.0 is an exception, and a keyless partition in a whole export is open |
-| The same, after that repair | 6 | See [traces-go-home](traces-go-home.md) and the known issues |
+| The same, after that repair | 6 | One fixed, one [in part](a-loss-in-a-whole-export.md), and one is an exception. Three are open. [A simpler design](traces-go-home.md) would end two of those, and is the next thing to build |
 
 No tester came back empty, so the list of losses is not closed. Nearly every find was a place where a fix **guessed**: whose archive a slot was, that a stored proof still held, that a missing `User-Agent` meant one client, that a running member had missed nothing. The repairs that lasted deleted the guess, and paid with a wait or an upgrade step.
 
