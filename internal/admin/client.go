@@ -190,7 +190,7 @@ func (c *Client) Call(ctx context.Context, path string, r Request) error {
 		// This also learns the addresses to go on with. If it fails, so will the call, which says why.
 		r.Follows = 1
 		if status, err := c.Status(ctx); err == nil {
-			if first = cmp.Or(first, status); path == AcceptLossPath {
+			if first = cmp.Or(first, status); path == AcceptLossPath && r.Shard != nil {
 				if err := checkSameChoice(first, status, *r.Shard); err != nil {
 					return err
 				}
