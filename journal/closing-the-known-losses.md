@@ -34,7 +34,7 @@ The two bugs of large nodes, in the filters and in the collector, wait for the w
 
 ## The scripts
 
-At 3c59b428, all 26 held. Of the 212 of earlier fixes, 198 held as they were.
+All 26 held at 3c59b428, and again at adfcd554 with the flags of their variants. Of the 212 of earlier fixes, 198 held as they were at 3c59b428.
 
 | The others | Why | With that mended |
 |---|---|---|
@@ -42,6 +42,10 @@ At 3c59b428, all 26 held. Of the 212 of earlier fixes, 198 held as they were.
 | Five | They pass `--keep-values`, which is gone | Hold |
 | `cross-scans-leave-no-room-for-gets` | It pages by hand, and so meets the break that the changelog names | Holds with `paged` |
 | `level-old-head-names-no-level`, `public-typescript-named-id-invalid-in-upgrade`, `split-restart-forgets-old-client` | They need a server or client from before 0.7.0 | Lapsed |
+
+## The upgrade
+
+At adfcd554, `scripts/upgrade.sh` from 0.7.0 passed its parts `plain` and `kills`. No call failed in the first, and the longest wait was 27 ms. The second kept every promise in 493,379 calls. The parts `tls` and `mixed` were not run on that build.
 
 ## The score
 
@@ -59,8 +63,11 @@ So the entries' checksums and the splits cost nothing that these runs can show. 
 
 ## CI
 
-With all stages at once, beside other work, the load reached 500 and a dozen tests failed. In three groups, with 15 clusters at once in place of 23, the first run passed in 927 s. That misses the aim of 12 minutes. The plain tests take 6 minutes, the store under the race detector 5 with most cores idle, and the clusters under it 4. Starting the store's pass earlier is the next thing to try.
+With all stages at once, beside other work, the load reached 500 and a dozen tests failed. In three groups, with 15 clusters at once in place of 23, the first run passed in 927 s. The second failed for a bug in the product that was minutes old, and the third passed in 1,047 s beside other work. That misses the aim of 12 minutes. The plain tests take 6 minutes, the store under the race detector 5 with most cores idle, and the clusters under it 4. Starting the store's pass earlier is the next thing to try.
 
-## An open stall in the simulator
+## The simulator
 
-Seed 200000814 at 6a8c2bc2 never settles. Its one replica has no room to apply, and the flush that would make room waits for a long read that defers changes. That read never ends. It probably waits for the head's window, which only applying can open; that part is read, not proved. Whether 0.7.0 has the same is not known.
+The aim was 300,000 new seeds, which take some 15 core-hours. There was room for about 80,000 on the last builds: 20,000 at 6a8c2bc2, and 60,000 at 670ee62b. Four failed, and none of those with a lost or doubled write.
+
+- **Three never settle, with a replica that is stuck:** 200000814 at 6a8c2bc2, and 300015742 and 300024109 at 670ee62b. Only the first was traced. Its one replica has no room to apply, and the flush that would make room waits for a long read that defers changes. That read never ends. It probably waits for the head's window, which only applying can open; that part is read, not proved. Whether 0.7.0 has the same is not known.
+- **300015398 at 670ee62b** sends another body under an ID that a partition's restore has undone. The shard calls that invalid, and the model too old. Nothing runs either way. `ids.Judge` and the model test the two in different orders, and neither was changed.
