@@ -30,6 +30,10 @@ func TestMain(m *testing.M) {
 // patience ends a wait that hangs. It is no measure of speed.
 const patience = 90 * time.Second
 
+// diskSize is that of each process. While a peer is away, a log takes a part of the free space,
+// so on the machine's own disk these tests would take tens of gigabytes from all others.
+const diskSize = 4 << 30
+
 // rig is a cluster with two shards. The first has the partition realm, and the second elsewhere.
 type rig struct {
 	*testing.T
@@ -43,7 +47,7 @@ func newRig(t *testing.T, o testcluster.Options) *rig {
 	partitions := testcluster.PartitionsByShard("realm-", o.Shards)
 	o.Binary, o.Prepare = testcluster.Binary(t, "faults"), func(c *launch.Command) {
 		c.Env = append(c.Env, fault.Variable+"="+c.Dir+".faults")
-		if err := new(fault.Switches).Write(c.Dir + ".faults"); err != nil {
+		if err := (&fault.Switches{DiskSize: diskSize}).Write(c.Dir + ".faults"); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -147,7 +151,7 @@ func (r *rig) outside(chain []*testcluster.Process) *testcluster.Process {
 // setBadBlock makes the node's reads of that block fail, and those of any earlier one work.
 func (r *rig) setBadBlock(node *testcluster.Process, block fault.Block) {
 	r.Helper()
-	r.must((&fault.Switches{BadBlock: block}).Write(node.Dir + ".faults"))
+	r.must((&fault.Switches{DiskSize: diskSize, BadBlock: block}).Write(node.Dir + ".faults"))
 	if pid := node.PID(); pid != 0 {
 		r.must(syscall.Kill(pid, fault.Signal))
 	}
