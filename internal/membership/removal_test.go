@@ -9,33 +9,27 @@ import (
 	"example.com/catena/internal/base/protocol/cluster"
 )
 
-// memory is a folder that keeps only removals.
+// memory is a folder that keeps only the facts.
 type memory struct {
-	removals atomic.Value
-	full     atomic.Bool
+	facts atomic.Value
+	full  atomic.Bool
 }
 
-func (*memory) Racks() int                             { return 0 }
-func (*memory) Addresses() cluster.Addresses           { return nil }
-func (*memory) StoreAddresses(cluster.Addresses) error { return nil }
-func (*memory) StoreRacks(int) error                   { return nil }
-func (*memory) Count() int                             { return 0 }
-func (*memory) StoreCount(int) error                   { return nil }
-func (*memory) Layout() cluster.Layout                 { return 0 }
-func (*memory) StoreLayout(cluster.Layout) error       { return nil }
-func (*memory) Origins() cluster.Origins               { return nil }
-func (*memory) Joined() cluster.Generation             { return 0 }
+func (*memory) Layout() cluster.Layout           { return 0 }
+func (*memory) StoreLayout(cluster.Layout) error { return nil }
+func (*memory) Origins() cluster.Origins         { return nil }
+func (*memory) Joined() cluster.Generation       { return 0 }
 
-func (m *memory) Removals() cluster.Removals {
-	r, _ := m.removals.Load().(cluster.Removals)
-	return r
+func (m *memory) Facts() cluster.Facts {
+	f, _ := m.facts.Load().(cluster.Facts)
+	return f
 }
 
-func (m *memory) StoreRemovals(r cluster.Removals) error {
+func (m *memory) StoreFacts(f cluster.Facts) error {
 	if m.full.Load() {
 		return errors.New("the disk is full")
 	}
-	m.removals.Store(r)
+	m.facts.Store(f)
 	return nil
 }
 

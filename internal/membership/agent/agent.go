@@ -316,7 +316,7 @@ func (a *Agent) nextMessage(l *link) (*feed.Up, time.Duration) {
 	clear(a.unsent)
 	up.Disk, up.Calls = a.disk.take(up.Hello != nil), a.calls.take(up.Hello != nil)
 	if memory := a.options.Memory; memory != nil {
-		if stored := memory.Removals().Version; up.Hello != nil || stored != l.removals {
+		if stored := memory.Facts().Removals.Version; up.Hello != nil || stored != l.removals {
 			up.Removals, l.removals = stored, stored
 		}
 	}

@@ -158,8 +158,9 @@ func (a *Agent) registration() cluster.Registration {
 		r.AsideFiles = a.options.AsideFiles()
 	}
 	if memory := a.options.Memory; memory != nil {
-		r.Racks, r.Count = memory.Racks(), memory.Count()
-		r.Removals, r.Origins, r.Joined = memory.Removals(), memory.Origins(), memory.Joined()
+		facts := memory.Facts()
+		r.Racks, r.Count, r.Removals = facts.Racks, facts.Count, facts.Removals
+		r.Origins, r.Joined = memory.Origins(), memory.Joined()
 	}
 	r.Knows, r.Levels = release.Highest, a.levels()
 	if m := a.Map(); m != nil {

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"maps"
 	"time"
 
 	"example.com/catena/internal/base/protocol/cluster"
@@ -11,16 +10,10 @@ import (
 
 // Memory keeps facts about the cluster through a loss of the service's state. Only the methods that store may block.
 type Memory interface {
-	Racks() int
-	StoreRacks(int) error
-	Count() int
-	StoreCount(int) error
+	Facts() cluster.Facts
+	StoreFacts(cluster.Facts) error
 	Layout() cluster.Layout
 	StoreLayout(cluster.Layout) error
-	Removals() cluster.Removals
-	StoreRemovals(cluster.Removals) error
-	Addresses() cluster.Addresses
-	StoreAddresses(cluster.Addresses) error
 	Origins() cluster.Origins
 	Joined() cluster.Generation
 }
@@ -64,23 +57,8 @@ func (a *Agent) rememberLayout(ctx context.Context) {
 }
 
 func store(memory Memory, m *cluster.Map) error {
-	if racks := cluster.CountRacks(maps.Values(m.Nodes), memory.Racks()); racks != memory.Racks() {
-		if err := memory.StoreRacks(racks); err != nil {
-			return err
-		}
-	}
-	if count := m.Count(); count != memory.Count() {
-		if err := memory.StoreCount(count); err != nil {
-			return err
-		}
-	}
-	if removals, changed := memory.Removals().After(m); changed {
-		if err := memory.StoreRemovals(removals); err != nil {
-			return err
-		}
-	}
-	if addresses := memory.Addresses().After(m); !maps.Equal(addresses, memory.Addresses()) {
-		return memory.StoreAddresses(addresses)
+	if facts, changed := memory.Facts().After(m); changed {
+		return memory.StoreFacts(facts)
 	}
 	return nil
 }

@@ -14,17 +14,11 @@ type layoutMemory struct {
 	stored chan cluster.Layout
 }
 
-func (*layoutMemory) Racks() int                             { return 0 }
-func (*layoutMemory) StoreRacks(int) error                   { return nil }
-func (*layoutMemory) Count() int                             { return 0 }
-func (*layoutMemory) StoreCount(int) error                   { return nil }
-func (*layoutMemory) Removals() cluster.Removals             { return cluster.Removals{} }
-func (*layoutMemory) StoreRemovals(cluster.Removals) error   { return nil }
-func (*layoutMemory) Addresses() cluster.Addresses           { return nil }
-func (*layoutMemory) StoreAddresses(cluster.Addresses) error { return nil }
-func (*layoutMemory) Origins() cluster.Origins               { return nil }
-func (*layoutMemory) Joined() cluster.Generation             { return 0 }
-func (m *layoutMemory) Layout() cluster.Layout               { return cluster.Layout(m.layout.Load()) }
+func (*layoutMemory) Facts() cluster.Facts           { return cluster.Facts{} }
+func (*layoutMemory) StoreFacts(cluster.Facts) error { return nil }
+func (*layoutMemory) Origins() cluster.Origins       { return nil }
+func (*layoutMemory) Joined() cluster.Generation     { return 0 }
+func (m *layoutMemory) Layout() cluster.Layout       { return cluster.Layout(m.layout.Load()) }
 
 func (m *layoutMemory) StoreLayout(l cluster.Layout) error {
 	m.layout.Store(uint64(l))
@@ -55,4 +49,31 @@ func TestANodeStoresEachLayoutAndRegistersWithTheOneFromBeforeItsRun(t *testing.
 		t.Errorf("the node registers with the layout %d", r.Layout)
 	}
 	p.leader = nil
+}
+
+// factsMemory keeps each write of the facts.
+type factsMemory struct {
+	layoutMemory
+	writes []cluster.Facts
+}
+
+func (m *factsMemory) Facts() cluster.Facts { return m.writes[len(m.writes)-1] }
+
+func (m *factsMemory) StoreFacts(f cluster.Facts) error {
+	m.writes = append(m.writes, f)
+	return nil
+}
+
+func TestAllFactsOfAMapTakeOneWrite(t *testing.T) {
+	m := &cluster.Map{Version: 3, Settings: cluster.Settings{Shards: 1}, Shards: []*cluster.Config{{Count: 1}},
+		Nodes: map[cluster.NodeName]cluster.Node{"a": {Run: 1, Address: "a:1", Rack: "r1"}, "b": {Run: 1, Address: "b:1", Rack: "r2"}}}
+	memory := &factsMemory{writes: make([]cluster.Facts, 1)}
+	for range 2 {
+		if err := store(memory, m); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if f := memory.Facts(); len(memory.writes) != 2 || f.Racks != 2 || f.Count != 1 || f.Removals.Version != 3 || len(f.Addresses) != 2 {
+		t.Errorf("the writes are %+v", memory.writes[1:])
+	}
 }

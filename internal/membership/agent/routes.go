@@ -37,7 +37,7 @@ func (a *Agent) Routes(mux *http.ServeMux) {
 func (a *Agent) addresses() seeds.Servers {
 	_, members := relay{a}.members()
 	m := a.Map()
-	return seeds.Servers{Members: members, Nodes: slices.Collect(maps.Values(a.options.Memory.Addresses().After(m))), HasMap: m != nil}
+	return seeds.Servers{Members: members, Nodes: slices.Collect(maps.Values(a.options.Memory.Facts().Addresses.After(m))), HasMap: m != nil}
 }
 
 func (a *Agent) serveMap(w http.ResponseWriter, r *http.Request) {

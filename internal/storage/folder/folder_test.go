@@ -186,10 +186,10 @@ func TestAFolderKeepsRemovalsAndTheOriginsOfEarlierRebuilds(t *testing.T) {
 	f, _ := start(t, fs, true)
 	first, second := cluster.Binding{Cluster: "c", Generation: 1, Rebuild: 7}, cluster.Binding{Cluster: "c", Generation: 2, Rebuild: 9}
 	removals := cluster.Removals{Version: 4, Runs: cluster.RemovedRuns{"n2": {1 << 63}}}
-	must(t, errors.Join(f.Bind(cluster.Binding{Cluster: "c"}), f.Bind(first), f.StoreRemovals(removals), f.Bind(second), f.Bind(second)))
+	must(t, errors.Join(f.Bind(cluster.Binding{Cluster: "c"}), f.Bind(first), f.StoreFacts(cluster.Facts{Removals: removals}), f.Bind(second), f.Bind(second)))
 	f, _ = start(t, fs.CrashClone(vfs.CrashCloneCfg{}), false)
-	if !slices.Equal(f.Origins(), cluster.Origins{first.FirstEpoch()}) || !reflect.DeepEqual(f.Removals(), removals) {
-		t.Errorf("the origins are %v, and the removals %+v", f.Origins(), f.Removals())
+	if !slices.Equal(f.Origins(), cluster.Origins{first.FirstEpoch()}) || !reflect.DeepEqual(f.Facts().Removals, removals) {
+		t.Errorf("the origins are %v, and the removals %+v", f.Origins(), f.Facts().Removals)
 	}
 }
 

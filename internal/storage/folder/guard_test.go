@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/protocol/cluster"
 )
 
 func TestNothingIsMadeInAFolderThatIsGone(t *testing.T) {
@@ -25,7 +26,7 @@ func TestNothingIsMadeInAFolderThatIsGone(t *testing.T) {
 				"a database":   func() error { return durable.MakeDir(g, filepath.Join(f.ShardsDir(), "1", "db-1")) },
 				"a checkpoint": func() error { return g.MkdirAll(filepath.Join(f.ShardsDir(), "2", "scratch"), 0o750) },
 				"the reserve":  func() error { return g.MkdirAll(f.path("reserve"), 0o750) },
-				"the identity": func() error { return f.StoreRacks(3) },
+				"the identity": func() error { return f.StoreFacts(cluster.Facts{Racks: 3}) },
 				"a trial": func() error {
 					file, err := g.OpenReadWrite(f.path("trial"), vfs.WriteCategoryUnspecified)
 					if err != nil {

@@ -13,10 +13,10 @@ func TestAFolderThatHasJustJoinedDoesNotLookLikeOneOfAnOldRelease(t *testing.T) 
 	f, _ := start(t, fs, true)
 	must(t, f.Bind(cluster.Binding{Cluster: "c"}))
 	f, _ = start(t, fs.CrashClone(vfs.CrashCloneCfg{}), true)
-	if f.Removals().Version == 0 {
+	if f.Facts().Removals.Version == 0 {
 		t.Error("the folder has a cluster's ID and no version of the removals")
 	}
-	if next, changed := f.Removals().After(&cluster.Map{Version: 7}); !changed || next.Version != 7 {
+	if next, changed := f.Facts().Removals.After(&cluster.Map{Version: 7}); !changed || next.Version != 7 {
 		t.Errorf("the first map leaves %+v", next)
 	}
 }

@@ -4,20 +4,17 @@ import "example.com/catena/internal/base/protocol/cluster"
 
 // This file has what the folder keeps for a membership service that has lost its state. No reader waits for the disk.
 
-// Racks returns what StoreRacks last stored, or zero.
-func (f *Folder) Racks() int { return f.stored.Load().Racks }
-
-// StoreRacks notes how many racks the cluster has.
-func (f *Folder) StoreRacks(racks int) error {
-	return f.change(func(id *identity) { id.Racks = racks })
+// Facts returns what StoreFacts last stored.
+func (f *Folder) Facts() cluster.Facts {
+	id := f.stored.Load()
+	return cluster.Facts{Racks: id.Racks, Count: id.Count, Removals: id.Removals, Addresses: id.Addresses}
 }
 
-// Count returns what StoreCount last stored, or zero.
-func (f *Folder) Count() int { return f.stored.Load().Count }
-
-// StoreCount notes the number of shards, as cluster.Config has it.
-func (f *Folder) StoreCount(count int) error {
-	return f.change(func(id *identity) { id.Count = count })
+// StoreFacts notes all the facts, or none.
+func (f *Folder) StoreFacts(facts cluster.Facts) error {
+	return f.change(func(id *identity) {
+		id.Racks, id.Count, id.Removals, id.Addresses = facts.Racks, facts.Count, facts.Removals, facts.Addresses
+	})
 }
 
 // Layout returns what StoreLayout last stored, or zero.
@@ -34,22 +31,6 @@ func (f *Folder) Removed() bool { return f.stored.Load().Removed }
 // StoreRemoved notes that the node was removed from its cluster.
 func (f *Folder) StoreRemoved() error {
 	return f.change(func(id *identity) { id.Removed = true })
-}
-
-// Removals returns what StoreRemovals last stored.
-func (f *Folder) Removals() cluster.Removals { return f.stored.Load().Removals }
-
-// StoreRemovals notes which nodes were removed.
-func (f *Folder) StoreRemovals(r cluster.Removals) error {
-	return f.change(func(id *identity) { id.Removals = r })
-}
-
-// Addresses returns what StoreAddresses last stored.
-func (f *Folder) Addresses() cluster.Addresses { return f.stored.Load().Addresses }
-
-// StoreAddresses notes where the cluster's nodes listen.
-func (f *Folder) StoreAddresses(a cluster.Addresses) error {
-	return f.change(func(id *identity) { id.Addresses = a })
 }
 
 // Origins returns those of the bindings that Bind has replaced.
