@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store"
 )
@@ -79,4 +80,30 @@ func TestSignsOfLifeSayHowFarFramesHaveCome(t *testing.T) {
 	until(0)
 	write(large[2*ledger.Piece:])
 	until(wire.IntakeOf(2))
+}
+
+// The read's latch could otherwise keep the store from flushing, and so from ever applying the cession.
+func TestAReadThatHasBegunEndsWhileACessionIsLacking(t *testing.T) {
+	r := newRig(t)
+	a := r.start("a")
+	r.open(1, a.as(cluster.Full))
+	reader := a.connect()
+	reader.fill(100_000)
+	step := a.stepByHand()
+	head := a.all()[0]
+	long := &pausing{Store: head.store, paused: true}
+	head.store = long
+	count := wire.Request{Kind: wire.KindRead, Partition: []byte("p"), Ops: (&wire.Op{Code: wire.OpCount}).Append(nil)}
+	tag := reader.call(count.Append(nil))
+	stepUntil(r, step, func() bool { return len(long.kept) > 0 })
+
+	ceded := *head.config.Load()
+	ceded.Cessions = cluster.Cessions{{To: "heir/1"}}
+	head.config.Store(&ceded)
+	long.paused = false
+	head.inbox.storeNews.Store(true)
+	if step(stepBudget); reader.reply(tag) == nil {
+		t.Fatal("the read still waits")
+	}
+	reader.expect(tag, wire.Retryable)
 }

@@ -50,6 +50,8 @@ type readRound struct {
 func (rs *reads) serve(r *replica) {
 	l := &rs.ready
 	if r.answerConsumers(); r.lacksCessions() {
+		// A long read that has begun can keep the store from flushing, and so from applying what is lacking.
+		l.dismissAll(r, front.Overloaded)
 		return
 	}
 	for rs.due(r) {
