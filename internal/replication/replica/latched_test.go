@@ -102,8 +102,6 @@ func TestAReadThatHasBegunEndsWhileACessionIsLacking(t *testing.T) {
 	head.config.Store(&ceded)
 	long.paused = false
 	head.inbox.storeNews.Store(true)
-	if step(stepBudget); reader.reply(tag) == nil {
-		t.Fatal("the read still waits")
-	}
+	stepUntil(r, step, func() bool { return reader.reply(tag) != nil })
 	reader.expect(tag, wire.Retryable)
 }
