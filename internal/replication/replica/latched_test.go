@@ -97,6 +97,7 @@ func TestAReadThatHasBegunEndsWhileACessionIsLacking(t *testing.T) {
 	tag := reader.call(count.Append(nil))
 	stepUntil(r, step, func() bool { return len(long.kept) > 0 })
 
+	head.store = withoutRoom{long}
 	ceded := *head.config.Load()
 	ceded.Cessions = cluster.Cessions{{To: "heir/1"}}
 	head.config.Store(&ceded)
@@ -105,3 +106,8 @@ func TestAReadThatHasBegunEndsWhileACessionIsLacking(t *testing.T) {
 	stepUntil(r, step, func() bool { return reader.reply(tag) != nil })
 	reader.expect(tag, wire.Retryable)
 }
+
+// withoutRoom applies nothing, as a store that waits for a flush.
+type withoutRoom struct{ Store }
+
+func (withoutRoom) Apply(cluster.Entry) bool { return false }
