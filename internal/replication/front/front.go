@@ -61,8 +61,8 @@ func (s *Server) ServeClient(w http.ResponseWriter, r *http.Request, maps Maps) 
 }
 
 // newSender has no limit of its own: see Client.Behind.
-func (s *Server) newSender() *transport.Sender {
-	return transport.NewSenderIn(s.node.Rounds, (*rounds.Task).WakeToAnswer, math.MaxInt).Charge(&s.node.Ledger.Reads)
+func (s *Server) newSender(c *Client) *transport.Sender {
+	return transport.NewSenderIn(s.node.Rounds, rounds.ToAnswer, math.MaxInt, transport.WritingLayers(c.conn).With(c)).Charge(&s.node.Ledger.Reads)
 }
 
 // submit queues a frame by the kind of its first call.

@@ -64,7 +64,7 @@ type link struct {
 
 func newLink(m *Mesh, peer cluster.Peer) *link {
 	ctx, cancel := context.WithCancel(m.ctx)
-	l := &link{mesh: m, peer: peer, sender: transport.NewSenderIn(m.Rounds, (*rounds.Task).WakeToSend, m.QueueLimit).Charge(m.Memory), close: cancel}
+	l := &link{mesh: m, peer: peer, sender: transport.NewSenderIn(m.Rounds, rounds.ToSend, m.QueueLimit, nil).Charge(m.Memory), close: cancel}
 	l.way.unheard, l.way.echoAge = longAgo, longAgo
 	go l.run(ctx)
 	return l

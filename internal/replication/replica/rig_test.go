@@ -268,7 +268,7 @@ func (n *testNode) connect() *testClient { return n.connectAs(transport.Caller{}
 
 func (n *testNode) connectAs(caller transport.Caller) *testClient {
 	c := &testClient{node: n, replies: map[wire.Tag][]byte{}}
-	sender := transport.NewSenderIn(n.Rounds, (*rounds.Task).WakeToAnswer, math.MaxInt).Charge(&n.Ledger.Reads)
+	sender := transport.NewSenderIn(n.Rounds, rounds.ToAnswer, math.MaxInt, nil).Charge(&n.Ledger.Reads)
 	c.sender, c.Client = sender, n.Front.Connect(sender, caller, c.hangUp)
 	from, to := io.Pipe()
 	go func() { to.CloseWithError(sender.Run(to, n.rig.Context().Done())) }()

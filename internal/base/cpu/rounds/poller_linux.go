@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.com/catena/internal/base/cpu/prefetch"
 	"example.com/catena/internal/base/cpu/spin"
 )
 
@@ -29,7 +30,7 @@ type poller struct {
 	raw  syscall.RawConn
 
 	mu       spin.Mutex
-	watchers map[int32]*watcher // by socket; nil once closed
+	watchers []watcher // by socket; nil once closed
 	census   census
 	events   [256]unix.EpollEvent
 }
@@ -41,7 +42,7 @@ type watcher struct {
 }
 
 func newPoller() (*poller, error) {
-	p := &poller{watchers: map[int32]*watcher{}, idleHeeds: true}
+	p := &poller{watchers: []watcher{}, idleHeeds: true}
 	var errs [13]error
 	p.idle, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.sockets, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -180,7 +181,10 @@ func (p *poller) poll(now time.Time) {
 		events := ready(p.sockets, p.events[:])
 		n = len(events)
 		for _, e := range events {
-			w := p.watchers[e.Fd]
+			prefetch.Closure(p.watchers[e.Fd].changed)
+		}
+		for _, e := range events {
+			w := &p.watchers[e.Fd]
 			p.census.count(&w.countedIn)
 			w.changed(e.Events&(unix.EPOLLIN|end) != 0, e.Events&end != 0)
 		}
@@ -197,13 +201,14 @@ func (p *poller) watch(fd int, changed func(readable, ended bool)) (stop func(),
 	if err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, fd, event); err != nil {
 		return nil, err
 	}
-	p.watchers[event.Fd] = &watcher{changed: changed}
+	p.watchers = append(p.watchers, make([]watcher, max(fd+1-len(p.watchers), 0))...)
+	p.watchers[fd] = watcher{changed: changed}
 	return sync.OnceFunc(func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if p.watchers != nil {
 			must(unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, fd, nil))
-			delete(p.watchers, event.Fd)
+			p.watchers[fd] = watcher{}
 		}
 	}), nil
 }

@@ -41,6 +41,7 @@ type Pool struct {
 	poller  *poller
 	weight  atomic.Int64
 	counted atomic.Uint64
+	batches [dueNow + 1]batches
 
 	mu spin.Mutex
 	// queues has the tasks by their urgency.

@@ -27,6 +27,8 @@ type credentials struct {
 	chain []*x509.Certificate
 	// expiry is when peers that trust the same CAs will stop accepting it.
 	expiry time.Time
+	// serving is made once, so that all connections read the same memory at each write.
+	serving atomic.Pointer[tls.Config]
 }
 
 type credentialFiles struct{ ca, cert, key string }

@@ -6,14 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/base/cpu/prefetch"
 	"example.com/catena/internal/base/cpu/rounds"
 	"example.com/catena/internal/base/memory/buffer"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
 )
 
-// readBudget is about how much one run of an inlet's task reads: 100 µs of work.
+// readBudget is about how much one run of an inlet's job reads: 100 µs of work.
 const readBudget = 512 << 10
 
 // Receiver takes the frames of one stream. Its methods must not block.
@@ -45,15 +44,19 @@ type tryReader interface {
 
 // pollable is a socket that a pool can watch.
 type pollable interface {
-	poll(pool *rounds.Pool, reader *rounds.Task) error
-	polledLayers() prefetch.Set
+	poll(pool *rounds.Pool, reader *rounds.Job) error
 }
 
-// Inlet reads a stream's frames for a Receiver. A task does that, once in a round.
+// Inlet reads a stream's frames for a Receiver. A job does that, once in a round.
 // Where the pool cannot watch the socket, as on other systems than Linux, Run does.
 type Inlet struct {
-	// layers has what a frame passes, and for a gate its answer too.
-	layers   prefetch.Set
+	// job reads if polled is set, and again wakes it. It leaves to Run what blocks or ends the stream, and is paused meanwhile.
+	job    rounds.Job
+	polled tryReader
+	again  func()
+	left   chan func(context.Context) error
+	paused atomic.Bool
+
 	conn     net.Conn
 	receiver Receiver
 	chunks   chunks
@@ -63,11 +66,6 @@ type Inlet struct {
 	// place, if set, holds so much of its port's memory for bytes that have been read and not delivered.
 	place *accepted
 	held  int
-	// task is nil if Run reads. again wakes it. It leaves to Run what blocks or ends the stream, and is paused meanwhile.
-	task   *rounds.Task
-	again  func()
-	left   chan func(context.Context) error
-	paused atomic.Bool
 }
 
 // NewInlet takes over all reading from conn. No write to it may be under way.
@@ -75,22 +73,14 @@ func NewInlet(pool *rounds.Pool, conn net.Conn, receiver Receiver) *Inlet {
 	in := &Inlet{conn: conn, receiver: receiver, chunks: chunks{reuse: true}, left: make(chan func(context.Context) error, 1)}
 	if in.gate, _ = receiver.(Gate); in.gate != nil {
 		in.chunks.most = wire.Large / 2
-		if stream, ok := conn.(*bufferedConn); ok {
-			in.place = stream.place
+		if s, ok := conn.(*stream); ok {
+			in.place = s.place
 		}
 	}
-	ready := make(chan struct{})
-	defer close(ready)
-	task := pool.NewTask(func(now time.Time) {
-		<-ready
-		in.readArrived(now)
-	})
-	if s, ok := layer[pollable](conn); ok && s.poll(pool, task) == nil {
-		in.task, in.again = task, task.Wake
-		in.layers = append(readingLayers(conn), s.polledLayers()...)
-		if in.gate != nil {
-			in.layers = append(in.layers, WritingLayers(conn)...).With(receiver, "sender", "task", "lease")
-		}
+	in.paused.Store(true)
+	in.job.Assign(pool, rounds.ToRead, in, readingLayers(conn).With(in).With(receiver))
+	if s, ok := layer[pollable](conn); ok && s.poll(pool, &in.job) == nil {
+		in.polled, in.again = conn.(tryReader), in.job.Wake
 	}
 	return in
 }
@@ -98,7 +88,7 @@ func NewInlet(pool *rounds.Pool, conn net.Conn, receiver Receiver) *Inlet {
 // Run returns when the stream or ctx has ended, and closes the stream. The receiver then gets no more calls.
 func (in *Inlet) Run(ctx context.Context) error {
 	defer in.conn.Close()
-	if in.task == nil {
+	if in.polled == nil {
 		defer context.AfterFunc(ctx, func() { _ = in.conn.Close() })()
 		for {
 			if _, next := in.read(in.conn.Read, time.Now); next != nil {
@@ -108,38 +98,39 @@ func (in *Inlet) Run(ctx context.Context) error {
 			}
 		}
 	}
-	defer in.task.Stop()
+	defer in.job.Stop()
 	for {
 		// Bytes may have come with the handshake, or during a pause.
-		in.task.Wake()
+		in.paused.Store(false)
+		in.job.Wake()
 		select {
 		case next := <-in.left:
 			if err := next(ctx); err != nil {
 				return err
 			}
-			in.paused.Store(false)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 }
 
-func (in *Inlet) readArrived(now time.Time) {
-	in.layers.Read()
+// Move implements rounds.Mover.
+func (in *Inlet) Move(now time.Time) (bytes int) {
 	filled := true
 	try := func(p []byte) (int, error) {
-		n, err := in.conn.(tryReader).TryRead(p, in.again)
+		n, err := in.polled.TryRead(p, in.again)
 		filled = n == len(p)
 		return n, err
 	}
-	for budget := readBudget; filled && budget > 0 && !in.paused.Load(); {
+	for filled && bytes < readBudget && !in.paused.Load() {
 		n, next := in.read(try, func() time.Time { return now })
-		if budget -= n; next != nil {
+		if bytes += n; next != nil {
 			in.paused.Store(true)
 			in.left <- next
-			return
+			break
 		}
 	}
+	return bytes
 }
 
 // read reads once, and delivers the frames that are then whole. It returns what must be done before the next read, or nil.

@@ -107,7 +107,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 	c := &served{Conn: conn, place: innermost(conn).(*accepted), listener: l, from: conn.RemoteAddr().String(), heading: true}
 	if l.network.Secure() {
-		c.Conn = tls.Server(&sniffed{Conn: &recordConn{Conn: conn}}, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: l.network.serverConfig})
+		c.Conn = tls.Server(&recordConn{Conn: conn}, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: l.network.serverConfig})
 	}
 	return c, nil
 }

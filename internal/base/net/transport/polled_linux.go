@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.com/catena/internal/base/cpu/prefetch"
 	"example.com/catena/internal/base/cpu/rounds"
 	"example.com/catena/internal/base/wake"
 )
@@ -21,10 +20,8 @@ type polledSocket struct {
 	// file keeps the descriptor open for as long as a call uses it.
 	file    *os.File
 	raw     syscall.RawConn
-	runRead func(fd uintptr)
 	unwatch func()
 
-	ended    atomic.Bool // no more bytes will arrive
 	room     wake.Flag
 	closed   chan struct{}
 	close    func() error
@@ -33,7 +30,7 @@ type polledSocket struct {
 
 // poll hands the socket to pool, which wakes reader when bytes arrive or the socket is closed.
 // No read or write may be under way. If it fails, nothing has changed.
-func (s *socket) poll(pool *rounds.Pool, reader *rounds.Task) (err error) {
+func (s *socket) poll(pool *rounds.Pool, reader *rounds.Job) (err error) {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	// Go's poller watches a descriptor until that is closed, so the pool gets a second one.
@@ -43,12 +40,14 @@ func (s *socket) poll(pool *rounds.Pool, reader *rounds.Task) (err error) {
 	}
 	p := &polledSocket{room: wake.New(), closed: make(chan struct{})}
 	p.deadline.Store(new(time.Time))
-	p.runRead = func(fd uintptr) { s.read.run(syscall.SYS_READ, fd) }
 	p.unwatch, err = pool.Watch(fd, func(readable, ended bool) {
 		if ended {
-			p.ended.Store(true)
+			s.ended.Store(true)
 		}
-		if p.room.Raise(); readable {
+		if s.writing.Load() {
+			p.room.Raise()
+		}
+		if readable {
 			reader.Wake()
 		}
 	})
@@ -67,11 +66,10 @@ func (s *socket) poll(pool *rounds.Pool, reader *rounds.Task) (err error) {
 		return p.file.Close()
 	})
 	s.polled.Store(p)
+	s.use(fd)
 	_ = s.TCPConn.Close()
 	return nil
 }
-
-func (s *socket) polledLayers() prefetch.Set { return readingLayers(s.polled.Load()) }
 
 func (s *socket) rawConn() syscall.RawConn {
 	if p := s.polled.Load(); p != nil {
@@ -85,6 +83,7 @@ func (s *socket) SyscallConn() (syscall.RawConn, error) { return s.rawConn(), ni
 func (s *socket) Close() error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
+	s.use(-1)
 	if p := s.polled.Load(); p != nil {
 		return p.close()
 	}
@@ -93,10 +92,9 @@ func (s *socket) Close() error {
 
 // TryRead is for a polled socket. The pool tells only of new bytes, so a read that may have left some calls again.
 func (s *socket) TryRead(b []byte, again func()) (int, error) {
-	p := s.polled.Load()
-	s.read = call{buffer: b}
-	n, err := s.endRead(p.raw.Control(p.runRead))
-	if n == len(b) || n > 0 && p.ended.Load() {
+	c := call{buffer: b}
+	n, err := s.endRead(&c, s.try(unix.SYS_RECVFROM, &c))
+	if n == len(b) || n > 0 && s.ended.Load() {
 		again()
 	}
 	return n, err
@@ -117,6 +115,8 @@ func (s *socket) Write(b []byte) (written int, _ error) {
 	if p == nil {
 		return s.TCPConn.Write(b)
 	}
+	s.writing.Store(true)
+	defer s.writing.Store(false)
 	var expired <-chan time.Time
 	if deadline := *p.deadline.Load(); !deadline.IsZero() {
 		expired = time.After(time.Until(deadline))

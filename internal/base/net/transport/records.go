@@ -17,6 +17,10 @@ var errUnasked = errors.New("the peer keeps asking for new TLS keys")
 // on after a write that was cut short, but keeps a part of a record after a read that timed out. A checkedConn does the same.
 type recordConn struct {
 	net.Conn
+	// direct is Conn after an upgrade, without the layer that a port needs only before.
+	direct net.Conn
+	// sniffed is what startsTLS has read, and comes first.
+	sniffed []byte
 
 	// again is set during a TryRead above, and drained once that has had all that the socket holds.
 	again   func()
@@ -30,12 +34,34 @@ type recordConn struct {
 
 func (c *recordConn) NetConn() net.Conn { return c.Conn }
 
+// startsTLS must come before any Read. It reads as much as the port needs to know a server by.
+func (c *recordConn) startsTLS() (bool, error) {
+	start := make([]byte, serverStart)
+	n, err := c.Conn.Read(start)
+	c.sniffed = start[:n]
+	return start[0] == tlsHandshake, err
+}
+
+// upgrade follows the last byte of HTTP.
+func (c *recordConn) upgrade() {
+	c.direct = c.Conn
+	if a, ok := c.Conn.(*accepted); ok {
+		c.direct = a.socket
+	}
+	c.gather(false)
+}
+
 func (c *recordConn) Read(p []byte) (int, error) {
+	if len(c.sniffed) > 0 {
+		n := copy(p, c.sniffed)
+		c.sniffed = c.sniffed[n:]
+		return n, nil
+	}
 	if c.again == nil {
 		return c.Conn.Read(p)
 	}
 	if !c.drained {
-		n, err := c.Conn.(tryReader).TryRead(p, c.again)
+		n, err := c.direct.(tryReader).TryRead(p, c.again)
 		if c.drained = n < len(p); n > 0 || err != nil {
 			return n, err
 		}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/catena/internal/base/cpu/prefetch"
 	"example.com/catena/internal/base/cpu/rounds"
 	"example.com/catena/internal/base/cpu/spin"
 	"example.com/catena/internal/base/memory/buffer"
@@ -25,14 +26,14 @@ type Sender struct {
 	limit         atomic.Int64
 	backlog       atomic.Int64 // queued or being written
 	wake, drained wake.Flag
-	// task is nil if only Run writes. wakeTask gives it its place in a round.
-	task     *rounds.Task
-	wakeTask func(*rounds.Task)
+	// job is not assigned if only Run writes.
+	job rounds.Job
 
 	mu     spin.Mutex
 	queued *batch
-	// lease, if set, holds the backlog.
-	lease *ledger.Lease
+	// lease holds the backlog while charged is set.
+	lease   ledger.Lease
+	charged bool
 
 	// writing is held by whoever writes, and guards the rest.
 	writing sync.Mutex
@@ -50,19 +51,26 @@ func NewSender(limit int) *Sender {
 	return s
 }
 
-// NewSenderIn returns a sender whose frames a task of pool writes, once in a round. That
+// NewSenderIn returns a sender whose frames a job of pool writes, once in a round. That
 // leaves to Run what the stream does not take at once, and all of a stream that is no TryWriter.
-// wake is one of the task's methods.
-func NewSenderIn(pool *rounds.Pool, wake func(*rounds.Task), limit int) *Sender {
+// touches may name the memory that a write passes.
+func NewSenderIn(pool *rounds.Pool, stage rounds.Stage, limit int, touches prefetch.Set) *Sender {
 	s := NewSender(limit)
-	s.task, s.wakeTask = pool.NewTask(func(time.Time) { s.Flush() }), wake
+	s.job.Assign(pool, stage, s, touches.With(s))
 	return s
+}
+
+// Move implements rounds.Mover.
+func (s *Sender) Move(time.Time) (bytes int) {
+	bytes = s.Backlog()
+	s.Flush()
+	return bytes
 }
 
 // Charge has the backlog count on an account, which may be nil, until Close. It must come before any frame.
 func (s *Sender) Charge(account *ledger.Account) *Sender {
 	if account != nil {
-		s.lease = new(account.Lease())
+		s.lease, s.charged = account.Lease(), true
 	}
 	return s
 }
@@ -74,7 +82,7 @@ func (s *Sender) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lease.Release()
-	s.lease = nil
+	s.charged = false
 }
 
 // Closed reports whether Close has been called.
@@ -84,7 +92,7 @@ func (s *Sender) Closed() bool { return s.limit.Load() == 0 }
 func (s *Sender) Adopt(lease *ledger.Lease) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.lease != nil && lease != nil {
+	if s.charged && lease != nil {
 		// Send has charged for the frame as well.
 		lease.Set(min(lease.Held(), s.Backlog()))
 		s.lease.Set(max(s.lease.Held()-lease.Held(), 0))
@@ -94,7 +102,7 @@ func (s *Sender) Adopt(lease *ledger.Lease) {
 }
 
 func (s *Sender) chargeLocked() {
-	if s.lease != nil {
+	if s.charged {
 		s.lease.Track(s.Backlog())
 	}
 }
@@ -117,8 +125,8 @@ func (s *Sender) SendParts(shard cluster.ShardID, encode func([]byte) []byte, pa
 
 // Wake has the queued frames written soon.
 func (s *Sender) Wake() {
-	if s.task != nil {
-		s.wakeTask(s.task)
+	if s.job.Assigned() {
+		s.job.Wake()
 	} else {
 		s.wake.Raise()
 	}

@@ -28,7 +28,7 @@ func (s stingy) TryWrite(p []byte) int {
 func TestFramesArriveWholeAndInOrderWhoeverWritesThem(t *testing.T) {
 	const senders, each = 4, 2000
 	from, to := io.Pipe()
-	s := NewSenderIn(startRounds(t), (*rounds.Task).WakeToSend, 1<<30)
+	s := NewSenderIn(startRounds(t), rounds.ToSend, 1<<30, nil)
 	go func() { to.CloseWithError(s.Run(stingy{to, rand.New(rand.NewPCG(1, 2))}, t.Context().Done())) }()
 	var sending sync.WaitGroup
 	for shard := range cluster.ShardID(senders) {
@@ -78,7 +78,7 @@ func TestFlushDoesNotWaitForAFullSocket(t *testing.T) {
 func TestLentPartsArriveInTheirPlacesAndOutliveTheirLender(t *testing.T) {
 	const count = 200
 	from, to := io.Pipe()
-	s := NewSenderIn(startRounds(t), (*rounds.Task).WakeToSend, 1<<30)
+	s := NewSenderIn(startRounds(t), rounds.ToSend, 1<<30, nil)
 	random := rand.New(rand.NewPCG(3, 4))
 	var sent [][]byte
 	for i := range count {

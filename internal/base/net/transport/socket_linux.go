@@ -19,6 +19,12 @@ import (
 // safe because none can block. Told of a system call, the runtime wakes its
 // monitor, and gives the processor to another thread if the call takes 20 µs.
 type socket struct {
+	// open is read-locked during a call with fd, which is -1 once the socket is closed.
+	open sync.RWMutex
+	fd   int
+	// These two are for a socket that a pool watches. ended says that no more bytes will arrive, and writing that Write may wait for room.
+	ended, writing atomic.Bool
+
 	*net.TCPConn
 	raw syscall.RawConn
 	// polled is set once a pool watches the socket, under changing. TCPConn is closed then.
@@ -28,11 +34,10 @@ type socket struct {
 	// above has the layers to which a Read returns.
 	above prefetch.Set
 
-	reading     sync.Mutex
-	read, write call
-	// These are bound once, so that a call allocates nothing.
-	runRead  func(fd uintptr) (done bool)
-	runWrite func(fd uintptr)
+	reading sync.Mutex
+	read    call
+	// runRead is bound once, so that a Read allocates nothing.
+	runRead func(fd uintptr) (done bool)
 }
 
 // call is one system call's buffer and result.
@@ -42,25 +47,44 @@ type call struct {
 	errno  syscall.Errno
 }
 
+// run takes SYS_RECVFROM or SYS_SENDTO, which pass by the checks that the kernel makes for a file.
 func (c *call) run(trap, fd uintptr) {
 	for c.errno = syscall.EINTR; c.errno == syscall.EINTR; {
 		var n uintptr
-		n, _, c.errno = syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(c.buffer))), uintptr(len(c.buffer)))
+		n, _, c.errno = syscall.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(c.buffer))), uintptr(len(c.buffer)), unix.MSG_NOSIGNAL, 0, 0)
 		c.n = max(int(n), 0)
 	}
 	carried.Add(uint64(c.n))
 }
 
 func newSocket(conn *net.TCPConn) *socket {
-	s := &socket{TCPConn: conn}
-	s.raw, _ = conn.SyscallConn() // it fails only for a nil connection
+	s := &socket{TCPConn: conn, fd: -1}
+	s.raw, _ = conn.SyscallConn()                          // it fails only for a nil connection
+	_ = s.raw.Control(func(fd uintptr) { s.fd = int(fd) }) // a closed one has none
 	s.runRead = func(fd uintptr) bool {
 		s.above.Read()
-		s.read.run(syscall.SYS_READ, fd)
+		s.read.run(unix.SYS_RECVFROM, fd)
 		return s.read.errno != syscall.EAGAIN
 	}
-	s.runWrite = func(fd uintptr) { s.write.run(syscall.SYS_WRITE, fd) }
 	return s
+}
+
+// try makes a call, unless the socket is closed.
+func (s *socket) try(trap uintptr, c *call) error {
+	s.open.RLock()
+	defer s.open.RUnlock()
+	if s.fd < 0 {
+		return net.ErrClosed
+	}
+	c.run(trap, uintptr(s.fd))
+	return nil
+}
+
+// use replaces the descriptor. No call has the old one afterwards.
+func (s *socket) use(fd int) {
+	s.open.Lock()
+	defer s.open.Unlock()
+	s.fd = fd
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -70,27 +94,27 @@ func (s *socket) Read(p []byte) (int, error) {
 	s.reading.Lock()
 	defer s.reading.Unlock()
 	s.read = call{buffer: p}
-	return s.endRead(s.raw.Read(s.runRead))
+	return s.endRead(&s.read, s.raw.Read(s.runRead))
 }
 
 func (s *socket) readFor(stream net.Conn) { s.above = readingLayers(stream) }
 
-func (s *socket) endRead(err error) (int, error) {
-	switch s.read.buffer = nil; {
+func (s *socket) endRead(c *call, err error) (int, error) {
+	switch c.buffer = nil; {
 	case err != nil:
 		// Callers know a read's errors by this name.
 		if op, ok := err.(*net.OpError); ok { //nolint:errorlint // it is not wrapped
 			op.Op = "read"
 		}
 		return 0, err
-	case s.read.errno == syscall.EAGAIN:
+	case c.errno == syscall.EAGAIN:
 		return 0, nil
-	case s.read.errno != 0:
-		return 0, &net.OpError{Op: "read", Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: os.NewSyscallError("read", s.read.errno)}
-	case s.read.n == 0:
+	case c.errno != 0:
+		return 0, &net.OpError{Op: "read", Net: "tcp", Source: s.LocalAddr(), Addr: s.RemoteAddr(), Err: os.NewSyscallError("read", c.errno)}
+	case c.n == 0:
 		return 0, io.EOF
 	}
-	return s.read.n, nil
+	return c.n, nil
 }
 
 // hasUnread reports whether bytes have arrived that nobody has read.
@@ -133,8 +157,7 @@ func tcpInfo(raw syscall.RawConn) (info unix.TCPInfo) {
 }
 
 func (s *socket) TryWrite(p []byte) int {
-	s.write = call{buffer: p}
-	_ = s.rawConn().Control(s.runWrite) // a closed socket takes nothing
-	s.write.buffer = nil
-	return s.write.n
+	c := call{buffer: p}
+	_ = s.try(unix.SYS_SENDTO, &c) // a closed socket takes nothing
+	return c.n
 }

@@ -49,13 +49,17 @@ func (n *Network) serverConfig(*tls.ClientHelloInfo) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config := c.serving.Load(); config != nil {
+		return config, nil
+	}
 	// Without session tickets, every connection is checked against the present CAs.
 	// One without a certificate gets only as far as authorize, which lets it make a health check.
-	return &tls.Config{
+	c.serving.Store(&tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.certificate}, NextProtos: []string{"h2", "http/1.1"},
 		ClientAuth: tls.VerifyClientCertIfGiven, ClientCAs: c.authorities, SessionTicketsDisabled: true,
 		DynamicRecordSizingDisabled: true,
-	}, nil
+	})
+	return c.serving.Load(), nil
 }
 
 // plainToTLS is what Go's servers say to a caller that does not use TLS.
@@ -64,7 +68,7 @@ const plainToTLS = "Client sent an HTTP request to an HTTPS server."
 // greet does the handshake, unless the caller speaks no TLS. It leaves the connection with the time for its first
 // headers. It reports a failure as the connection's end, of which the server says nothing.
 func (c *served) greet(conn *tls.Conn) error {
-	l, under := c.listener, conn.NetConn().(*sniffed)
+	l, under := c.listener, conn.NetConn().(*recordConn)
 	_ = conn.SetDeadline(time.Now().Add(l.greeting)) // the read reports a closed connection
 	speaksTLS, err := under.startsTLS()
 	if err == nil && speaksTLS {

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +37,7 @@ func (n *Network) Dial(ctx context.Context, address, path string, header http.He
 		return nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	stream, err := upgrade(conn, req)
+	opened, err := upgrade(conn, req)
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -46,7 +45,7 @@ func (n *Network) Dial(ctx context.Context, address, path string, header http.He
 		_ = conn.Close()
 		return nil, fmt.Errorf("connect to %s: %w", address, err)
 	}
-	return stream, nil
+	return opened, nil
 }
 
 func upgrade(conn net.Conn, req *http.Request) (net.Conn, error) {
@@ -62,11 +61,11 @@ func upgrade(conn net.Conn, req *http.Request) (net.Conn, error) {
 	if resp.StatusCode != http.StatusSwitchingProtocols {
 		return nil, ResponseError(resp)
 	}
-	stream := newBufferedConn(conn, reader)
+	opened := newStream(conn, reader)
 	if s, ok := layer[*socket](conn); ok {
-		s.readFor(stream)
+		s.readFor(opened)
 	}
-	return stream, nil
+	return opened, nil
 }
 
 // Accept takes over the connection of a request made by Dial. On an error it
@@ -88,11 +87,11 @@ func Accept(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
 		_ = conn.Close()
 		return nil, err
 	}
-	stream := newBufferedConn(conn, buffered.Reader)
-	if stream.place, _ = innermost(conn).(*accepted); stream.place != nil {
-		stream.place.countStream(1)
+	opened := newStream(conn, buffered.Reader)
+	if opened.place, _ = innermost(conn).(*accepted); opened.place != nil {
+		opened.place.countStream(1)
 	}
-	return stream, nil
+	return opened, nil
 }
 
 // SameCluster answers the request with an error, and returns false, if it is
@@ -103,39 +102,4 @@ func SameCluster(w http.ResponseWriter, r *http.Request, id cluster.ID) bool {
 		return false
 	}
 	return true
-}
-
-// bufferedConn first returns the bytes that were read along with the handshake.
-type bufferedConn struct {
-	net.Conn
-	handshake bytes.Reader
-	// place is nil unless the connection came through a port.
-	place *accepted
-}
-
-// newBufferedConn does not keep the reader, whose buffer would be much of an idle connection's memory.
-func newBufferedConn(conn net.Conn, handshake *bufio.Reader) *bufferedConn {
-	c := &bufferedConn{Conn: asStream(conn)}
-	early, _ := handshake.Peek(handshake.Buffered()) // those bytes are there
-	c.handshake.Reset(bytes.Clone(early))
-	return c
-}
-
-func (c *bufferedConn) NetConn() net.Conn { return c.Conn }
-
-func (c *bufferedConn) TryWrite(p []byte) int { return TryWrite(c.Conn, p) }
-
-func (c *bufferedConn) TryRead(p []byte, again func()) (int, error) {
-	if c.handshake.Len() > 0 {
-		again()
-		return c.handshake.Read(p)
-	}
-	return c.Conn.(tryReader).TryRead(p, again)
-}
-
-func (c *bufferedConn) Read(p []byte) (int, error) {
-	if c.handshake.Len() > 0 {
-		return c.handshake.Read(p)
-	}
-	return c.Conn.Read(p)
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"net"
@@ -11,12 +12,17 @@ import (
 // maxSealed is the most that is put into records before the socket has taken any of it.
 const maxSealed = 128 << 10
 
-// securedStream is a stream in TLS or in checked records that can be read and written without waiting, as a socket can.
+// stream is a connection after its upgrade. It can be read and written without waiting, as a socket can.
 // All records of a write go to the socket together.
-type securedStream struct {
-	// Conn is TLS or a checkedConn, over records.
+type stream struct {
+	// Conn is TLS or a checkedConn, over records. If the other side has declined both, it is under itself, and records is nil.
 	net.Conn
 	records *recordConn
+	under   net.Conn
+	// early was read along with the upgrade, and comes first.
+	early []byte
+	// place is nil unless the connection came through a port.
+	place *accepted
 
 	writing sync.Mutex
 	// unsent is what the socket has not taken of a TryWrite's records. It stands for the first
@@ -27,22 +33,43 @@ type securedStream struct {
 	failure error
 }
 
-// asStream returns conn itself unless it has records. Its handshake must be over.
-func asStream(conn net.Conn) net.Conn {
-	records, secured := layer[*recordConn](conn)
-	if !secured {
-		return conn
+// newStream does not keep the reader, whose buffer would be much of an idle connection's memory.
+func newStream(conn net.Conn, upgrade *bufio.Reader) *stream {
+	early, _ := upgrade.Peek(upgrade.Buffered()) // those bytes are there
+	s := &stream{Conn: conn, under: conn, early: bytes.Clone(early)}
+	if dialed, ok := conn.(*dialedTLS); ok {
+		// The server has accepted the certificate.
+		s.Conn = dialed.Conn
 	}
-	records.gather(false)
-	return &securedStream{Conn: conn, records: records}
+	if records, ok := layer[*recordConn](conn); ok {
+		records.upgrade()
+		s.records, s.under = records, records.Conn
+	}
+	return s
 }
 
-func (s *securedStream) NetConn() net.Conn { return s.records.Conn }
+func (s *stream) NetConn() net.Conn { return s.under }
 
 // Close does not say goodbye in TLS, which could wait for seconds on a peer that reads nothing.
-func (s *securedStream) Close() error { return s.records.Close() }
+func (s *stream) Close() error { return s.under.Close() }
 
-func (s *securedStream) TryRead(p []byte, again func()) (n int, err error) {
+func (s *stream) Read(p []byte) (int, error) {
+	if len(s.early) == 0 {
+		return s.Conn.Read(p)
+	}
+	n := copy(p, s.early)
+	s.early = s.early[n:]
+	return n, nil
+}
+
+func (s *stream) TryRead(p []byte, again func()) (n int, err error) {
+	if len(s.early) > 0 {
+		again()
+		return s.Read(p)
+	}
+	if s.records == nil {
+		return s.under.(tryReader).TryRead(p, again)
+	}
 	s.records.again, s.records.drained = again, false
 	for n < len(p) && err == nil {
 		var got int
@@ -57,13 +84,16 @@ func (s *securedStream) TryRead(p []byte, again func()) (n int, err error) {
 	return n, err
 }
 
-func (s *securedStream) TryWrite(p []byte) (n int) {
+func (s *stream) TryWrite(p []byte) (n int) {
+	if s.records == nil {
+		return TryWrite(s.under, p)
+	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	for n < len(p) && s.owed == 0 && s.failure == nil {
 		piece := p[n:min(n+maxSealed, len(p))]
 		s.failure = s.seal(piece, func(records []byte) error {
-			if taken := TryWrite(s.records.Conn, records); taken < len(records) {
+			if taken := TryWrite(s.records.direct, records); taken < len(records) {
 				s.unsent = bytes.Clone(records[taken:])
 				s.owed = min(len(s.unsent), len(piece))
 			}
@@ -74,7 +104,10 @@ func (s *securedStream) TryWrite(p []byte) (n int) {
 	return n
 }
 
-func (s *securedStream) Write(p []byte) (n int, _ error) {
+func (s *stream) Write(p []byte) (n int, _ error) {
+	if s.records == nil {
+		return s.under.Write(p)
+	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	for n < len(p) && s.failure == nil {
@@ -92,7 +125,7 @@ func (s *securedStream) Write(p []byte) (n int, _ error) {
 	return n, s.failure
 }
 
-func (s *securedStream) sendOwed(size int) error {
+func (s *stream) sendOwed(size int) error {
 	s.owed -= size
 	records := s.unsent[:len(s.unsent)-s.owed]
 	if s.unsent = s.unsent[len(records):]; s.owed == 0 {
@@ -101,13 +134,13 @@ func (s *securedStream) sendOwed(size int) error {
 	return s.send(records)
 }
 
-func (s *securedStream) send(records []byte) error {
-	_, err := s.records.Conn.Write(records)
+func (s *stream) send(records []byte) error {
+	_, err := s.under.Write(records)
 	return err
 }
 
 // seal makes records of p, which is not empty, and lends them to send.
-func (s *securedStream) seal(p []byte, send func(records []byte) error) error {
+func (s *stream) seal(p []byte, send func(records []byte) error) error {
 	s.records.gather(true)
 	_, err := s.Conn.Write(p)
 	records := s.records.take()
