@@ -1,5 +1,5 @@
 # Prometheus alert rules for Catena. They expect the scrape jobs "catena-node"
-# and "catena-membership", and one cluster. See docs/monitoring.md.
+# and "catena-membership", and one cluster. See docs/operate/monitoring.md.
 groups:
   - name: catena
     rules:

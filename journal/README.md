@@ -1,6 +1,6 @@
 # The journal
 
-Each entry is one design decision: the problem, the options with their numbers, and what failed. An entry tells how things stood when it was written. [The manual](../README.md#documentation) says how they stand now.
+Each entry is one design decision: the problem, the options with their numbers, and what failed. An entry tells how things stood when it was written. [The manual](../docs/README.md) says how they stand now.
 
 [bugs/](bugs) has a short file for each bug, named for its symptom.
 
@@ -69,6 +69,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | [cold-data](cold-data.md) | Data far larger than memory |
 | [background-work](background-work.md) | Pacing flushes and merges, and spare files |
 | [ingestion-gap](ingestion-gap.md) | One state for all readers during a flush |
+| [beside-foundationdb](beside-foundationdb.md) | The same trade on FoundationDB |
+| [figures-of-0.6.0](figures-of-0.6.0.md) | All runs that the manual gave for that release |
 | [earlier-figures](earlier-figures.md) | Runs of earlier builds |
 | [unrepeated-runs](unrepeated-runs.md) | The peers, cold data and other cases, as earlier releases ran them |
 
@@ -149,7 +151,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 | [retiring](retiring.md) | Retiring a cluster |
 | [rolling-restart](rolling-restart.md) | The longest wait in a rolling restart |
 | [releases](releases.md) | Keeping releases from mixing by accident |
-| [release-notes](release-notes.md) | Every change of the earlier releases |
+| [release-notes](release-notes.md) | Every change and format of each release |
 | [levels](levels.md) | Upgrading node by node |
 | [settings](settings.md) | Settings that were misread in silence |
 | [watching](watching.md) | The status page and the metrics |

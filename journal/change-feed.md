@@ -46,7 +46,7 @@ Instructions for each reference trade on a head, with its generator and no flush
 
 ## Speed
 
-Three nodes of 4 cores with their files in memory, off and on in turn, with the commands of docs/performance.md.
+Three nodes of 4 cores with their files in memory, off and on in turn, with [the commands of that release](figures-of-0.6.0.md#the-change-feed).
 
 | Build | Kestrel's peak, off | On, with a consumer | p99 behind at 1.02 million a second, ms | Servers' µs a trade there, off and on |
 |---|---|---|---|---|
@@ -67,7 +67,7 @@ I suspected the nodes' pinned loops of starving the polls. A throwaway timed eac
 | Option | Result |
 |---|---|
 | Arrays sized by the transactions that are left, not doubled | Kept. 1,200 to 1,360 bytes for each, against 1,460 to 1,900. Its own effect on the lag was not timed |
-| `GOGC=800` in the consumer | A p99 of 14 to 23 ms, against 23 to 110 [in turn](../docs/performance.md#the-change-feed). A library must not set that, so the manual advises it |
+| `GOGC=800` in the consumer | A p99 of 14 to 23 ms, against 23 to 110 [in turn](figures-of-0.6.0.md#the-change-feed). A library must not set that, so the manual advises it |
 | `GOGC=3000` | 14 to 34 ms in four turns, and then 519 and 1,329, mostly in decoding again. I did not find why |
 | Transactions that are valid only until the next call | Not built. It would end the garbage, and silently corrupt what a caller keeps |
 

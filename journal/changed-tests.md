@@ -32,7 +32,7 @@ Another model tester, who had written none of them, judged those two changes and
 |---|---|
 | The discard is ordered after 4 ms | As strict. With the need for a fresh word taken out of `confirmDiscards`, both cases fail with "the only copy that is up was erased" |
 | A run settles only if the programs are still current after the probe | Stricter. It adds a condition, and keeps the deadline |
-| A run with moves does not settle at all after a loss that nothing noticed | Weaker for those runs only: shards may then share a range, as [the manual](../docs/resharding.md#after-a-forced-recovery) says. No other run sets that flag |
+| A run with moves does not settle at all after a loss that nothing noticed | Weaker for those runs only: shards may then share a range, as [the manual](../internal/storage/move/README.md#after-a-forced-recovery) says. No other run sets that flag |
 | A deadline may be a minute late in the contract test, and 90 s in `promisecheck` | **Weaker.** One late message does loosen a head's bound, but heads that added 50 s to every lifetime would have passed both. `TestALifetimeIsNoLongerThanAsked` now waits for a deadline within 50 ms, and `promisecheck` needs some lifetimes that are no longer than asked |
 | The store's model gives a named refusal a version | As strict. Without the version in the store, `TestAgainstModel` fails at once |
 | The simulator lets a named refusal take one | It allows the version and does not demand it: 20 seeds pass without. The store's model does |
@@ -84,7 +84,7 @@ Another model tester, who had written none of these, judged them. A verdict is b
 | `TestNodesUseAStoreThemselvesThroughEveryInterruption` demands reads only of the heads in question | Stricter. Every piece must now be in some node's log. The killed node must still be replaced, though later |
 | `TestBench` lengthens each run until it has 200 answers | As strict. A failed call or audit in any of the runs fails it |
 | The backup tests wait for a count as long as it grows | As strict about results, and a standstill still fails. They no longer demand a speed |
-| The budget tests repeat a JSON write that [gave way](../docs/memory.md#the-ledger) | As strict about memory, and the repeat has the same ID. Alone they would pass a gateway that gives way with no cause. With that planted, the gateway's `DoesNotGiveWay` tests fail |
+| The budget tests repeat a JSON write that [gave way](../internal/node/README.md#the-ledger) | As strict about memory, and the repeat has the same ID. Alone they would pass a gateway that gives way with no cause. With that planted, the gateway's `DoesNotGiveWay` tests fail |
 | Traders in the backup tests repeat a commit that is in doubt | As strict. The sums must still be exact, and a trader now drops no payment |
 | `TestWatchingAClusterUnderLoad` has long time-outs | As strict about what is shown. It no longer notices a sound node that is replaced under the defaults |
 | The sweep and `recover_test.go` have long time-outs until the power cut | As strict. What they judge runs on the defaults |

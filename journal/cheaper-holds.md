@@ -80,7 +80,7 @@ These were switches in a throwaway.
 
 ## Against the aims
 
-[Performance](../docs/performance.md#trades-between-realms) has the figures, of commit 2195ac9d.
+[Performance](figures-of-0.6.0.md#trades-between-realms) has the figures, of commit 2195ac9d.
 
 - **With a tenth crossing,** 72,000 trades/s held on two clusters of three. Those two had room left at 90,000 with none crossing. Neither limit was found there, so a share of 80% on equal terms is not shown.
 - **With all crossing,** 30,000 held on all three.

@@ -49,7 +49,7 @@ The first rule alone gained nothing: the crowd lost 6,400 trades against 5,700. 
 
 In one run on the wide cluster, 20,000 changed no chain, and their audits passed. They took 14 cores, and lost 30% of their own trades in 15 s. The other clients' load missed its start. In seven runs with 2,000 or 3,000 on three cores, they lost none.
 
-In [one run at 99f00971](../docs/performance.md#a-wide-cluster) the others lost none beside 20,000, and waited 79 ms at most. No chain changed, and all audits passed. **But 261,701 of the crowd's own 300,000 or so trades failed,** on the 11 cores that it got.
+In [one run at 99f00971](figures-of-0.6.0.md#a-wide-cluster) the others lost none beside 20,000, and waited 79 ms at most. No chain changed, and all audits passed. **But 261,701 of the crowd's own 300,000 or so trades failed,** on the 11 cores that it got.
 
 ## 1,000 clients that stay
 

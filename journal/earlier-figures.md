@@ -1,6 +1,6 @@
 # Earlier figures
 
-[The manual](../docs/performance.md) has each figure once. These are the runs of earlier builds, the commits behind its figures, and how those stood against the targets. Its hardware and commands apply. Release 0.2.0 is commit 659e095, and 0.3.0 is d587147.
+[The manual](figures-of-0.6.0.md) has each figure once. These are the runs of earlier builds, the commits behind its figures, and how those stood against the targets. Its hardware and commands apply. Release 0.2.0 is commit 659e095, and 0.3.0 is d587147.
 
 ## Which commit gave which figure
 
@@ -70,7 +70,7 @@ Streams and batches before the rounds are in [their own entry](batches.md#measur
 
 ## Kestrel's shape in 0.3.0
 
-[`catena bench kestrel`](../docs/benchmarks.md#kestrels-shape) runs gets, saves and logins beside the trades, on players of 75 KB. A rate *holds* if trades and gets keep a p99 of 10 ms in every 10 s of 120 s, and saves and logins 50 ms. Each line is one run of 0.3.0, and the two in memory followed each other on one cluster:
+[`catena bench kestrel`](../internal/cli/bench/README.md#kestrels-shape) runs gets, saves and logins beside the trades, on players of 75 KB. A rate *holds* if trades and gets keep a p99 of 10 ms in every 10 s of 120 s, and saves and logins 50 ms. Each line is one run of 0.3.0, and the two in memory followed each other on one cluster:
 
 ```sh
 NODE_CORES=4 scripts/measure.sh "--nodes 3 --shards 15 --memory 12GiB" "kestrel --age 2 --rate RATE"
@@ -89,7 +89,7 @@ From 48 to 58% of the saves were overwritten before their flush, which real play
 
 ## Kestrel's shape before saves were always written once
 
-[`catena bench kestrel --lasting-saves`](../docs/benchmarks.md#kestrels-shape) runs gets, saves and logins beside the trades, on players of 75 KB and three nodes of 4 cores. A rate *holds* if trades and gets keep a p99 of 10 ms, and saves and logins 50 ms: over the whole run on a disk, and in every 10 s with the files in memory. Each line is three runs.
+[`catena bench kestrel --lasting-saves`](../internal/cli/bench/README.md#kestrels-shape) runs gets, saves and logins beside the trades, on players of 75 KB and three nodes of 4 cores. A rate *holds* if trades and gets keep a p99 of 10 ms, and saves and logins 50 ms: over the whole run on a disk, and in every 10 s with the files in memory. Each line is three runs.
 
 | Command | p99, ms | CPU µs a trade | Disk bytes a trade |
 |---|---|---|---|
@@ -105,7 +105,7 @@ Trades wait longer during a wave of saves. In one run at 50,000 trades/s on a sh
 
 ### The switch for writing saves once
 
-[`catena node --write-once`](../docs/cli.md) trades syncs for bytes. These are three runs of 12 s each way on the disk, in turn, with 250 realms, and 100,000 after 60,000 on one cluster.
+[`catena node --write-once`](../docs/reference/command-line.md) trades syncs for bytes. These are three runs of 12 s each way on the disk, in turn, with 250 realms, and 100,000 after 60,000 on one cluster.
 
 | | Default | `--write-once` |
 |---|---|---|

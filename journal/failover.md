@@ -2,7 +2,7 @@
 
 All runs here had the cluster and the load on ten cores, while other work used the machine's other
 cores and its one disk. Each figure is from one run unless a range is given.
-[Failures](../docs/failures.md) has the present figures.
+[Failures](../docs/operate/failures.md) has the present figures.
 
 ## One kill, step by step
 

@@ -1,9 +1,9 @@
 # Runs of the fault scenarios
 
-[Failures](../docs/failures.md#measured-times) has the present figures, and [the last section](#the-latest-runs-against-their-targets) their targets. The first runs are from before [slow nodes](slow-nodes.md) were noticed,
+[Failures](figures-of-0.6.0.md#waits-in-failures) has the present figures, and [the last section](#the-latest-runs-against-their-targets) their targets. The first runs are from before [slow nodes](slow-nodes.md) were noticed,
 with fixed time-outs of 250 ms, and on a larger machine.
 
-Unless a row says otherwise, each figure is from one run of `go run ./cmd/torture SCENARIO` at commit a2a42d4, on an AMD EPYC (Zen 5) virtual machine. **All nodes, the membership service and the load shared 20 cores and one disk,** and other clusters ran beside `disks` and `mixed`. The load is the reference trade in an open loop, at half of the peak that the run measures first, unless a rate is given. A wait is timed at the client, from when the trade was due. A target is missed if any trade in its window was turned away. [Scale](../docs/scale.md) has the same faults on separate machines.
+Unless a row says otherwise, each figure is from one run of `go run ./cmd/torture SCENARIO` at commit a2a42d4, on an AMD EPYC (Zen 5) virtual machine. **All nodes, the membership service and the load shared 20 cores and one disk,** and other clusters ran beside `disks` and `mixed`. The load is the reference trade in an open loop, at half of the peak that the run measures first, unless a rate is given. A wait is timed at the client, from when the trade was due. A target is missed if any trade in its window was turned away. [Scale](figures-of-0.6.0.md#separate-machines) has the same faults on separate machines.
 
 | Scenario and load | Failure | Target | Measured |
 |---|---|---|---|
@@ -70,7 +70,7 @@ In these runs no write was lost or doubled, no answer was wrong, and each node s
 
 ## The latest runs, against their targets
 
-A wait is timed at the client, from when the trade was due. A target is missed if any trade in its window was turned away. Each figure is from one run of `go run ./cmd/torture SCENARIO` on one virtual machine with AMD EPYC processors, unless it says otherwise. The nodes, the membership service and the load shared its cores, and runs differ by a factor of two. [Slow nodes](slow-nodes.md#the-second-round) tells how they came about, and [Scale](../docs/scale.md) has larger clusters.
+A wait is timed at the client, from when the trade was due. A target is missed if any trade in its window was turned away. Each figure is from one run of `go run ./cmd/torture SCENARIO` on one virtual machine with AMD EPYC processors, unless it says otherwise. The nodes, the membership service and the load shared its cores, and runs differ by a factor of two. [Slow nodes](slow-nodes.md#the-second-round) tells how they came about, and [Scale](figures-of-0.6.0.md#separate-machines) has larger clusters.
 
 ### One slow or failed node
 

@@ -77,7 +77,7 @@ The trace also had 87 to 114 MB/s of discards. Most were probably the backing's 
 Waves later ran with and without both changes, in turn. The p99 in the waves was 6.7, 6.6 and 7.1 ms with them, and 6.9, 9.3 and 8.1 without.
 
 ## Against the targets
-Release 0.5.0 and this build ran in turn, each with its own generator under `GOGC=400`. [Performance](../docs/performance.md#three-nodes) has the commands. **Steps lasted 8 to 16 s, where 120 were asked for.** Every audit passed, and the hosts stole at most 0.3% in the steps below. Rates at a p99 of 10 ms are interpolated.
+Release 0.5.0 and this build ran in turn, each with its own generator under `GOGC=400`. [Performance](figures-of-0.6.0.md#three-nodes) has the commands. **Steps lasted 8 to 16 s, where 120 were asked for.** Every audit passed, and the hosts stole at most 0.3% in the steps below. Rates at a p99 of 10 ms are interpolated.
 
 | In memory, at c2608176: p99; CPU µs a trade | 0.5.0 | Now |
 |---|---|---|

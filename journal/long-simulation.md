@@ -39,7 +39,7 @@ Seeds 7771300, 7916105, 7057059 and 7960822 pass on the last two builds, though 
 
 Runs with moves have all their faults again, the service may be lost before an added shard opens, and reads get keys with deadlines. Seeds that were picked for those features found [a needless wait for `accept-loss`](bugs/empty-added-shard-recovered-twice.md) and [a starved reclaim](bugs/surveys-starve-a-reclaim.md). Then 9,000 with moves passed.
 
-At first 14 of 400 picked seeds failed. They passed once the simulated operator gave the `accept-loss` that [the manual](../docs/resharding.md#after-a-forced-recovery) asks for, which it does only for an added shard that never opened and is in no memo.
+At first 14 of 400 picked seeds failed. They passed once the simulated operator gave the `accept-loss` that [the manual](../internal/storage/move/README.md#after-a-forced-recovery) asks for, which it does only for an added shard that never opened and is in no memo.
 
 With more faults fewer moves finish. `scripts/remove-rules.py` still noticed each of the 13 rules of moves that I removed, the last at seed 1,690. Members that take keys for due 100 ms early now fail seed 3.
 

@@ -1,6 +1,6 @@
 # One run for all features
 
-The checks ran the features apart, and missed the bugs where two meet. [`promisecheck --mixed`](../docs/testing.md#the-mixed-run) runs them together.
+The checks ran the features apart, and missed the bugs where two meet. [`promisecheck --mixed`](../internal/check/README.md#the-mixed-run) runs them together.
 
 Calls that share a name are in the ordinary history, each under an ID of its own. So the existing model judges them, also in restored states. One inspection serves backups, restores, standbys and imports.
 

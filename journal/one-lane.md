@@ -106,9 +106,9 @@ Busy nodes [keep a loop on each core](seats.md), which shortens their waits and 
 | 40,000 with `--wave-every 5s --wave-length 2s`, in the waves | 22, 11.1, 15.1; 2.0, 2.8, 4.3 | 5.9, 8.7, 59; 1.4, 1.8, 11 |
 | Between them | 6.9, 6.7, 9.0 | 4.5, 5.3, 56 |
 
-At 95,000/s a trade takes 72 to 79 µs of CPU, against 55 to 62. The files take 3.0 times the live data of 1.5 GB a node, against 2.6 to 2.7, since a busy node keeps [spare files](../docs/disk-space.md#spare-files).
+At 95,000/s a trade takes 72 to 79 µs of CPU, against 55 to 62. The files take 3.0 times the live data of 1.5 GB a node, against 2.6 to 2.7, since a busy node keeps [spare files](../internal/storage/space/README.md#spare-files).
 
-**With `--trades-per-save 8`,** an earlier build of this release, without [the lane](../docs/background-work.md#the-turnstile), ran likewise on another host.
+**With `--trades-per-save 8`,** an earlier build of this release, without [the lane](../internal/storage/background/README.md#the-turnstile), ran likewise on another host.
 
 | Trades/s | 0.5.0 | That build |
 |---|---|---|

@@ -133,4 +133,4 @@ In the last run, executing and applying took 27% of the nodes' CPU both at the p
 
 ### Again, with be14e97a
 
-The same pairs ran with `--warm-up 4s --duration 8s`, on another host. All audits passed, no map changed, and no call ended as unknown. [Performance](../docs/performance.md#an-overload) has this build's figures, which meet the target in all three runs. Release 0.5.0 did 16%, 16% and 15% of its peaks of 57,100, 64,200 and 79,400 trades/s, and its databases reached 2.17 to 2.41 times their live data.
+The same pairs ran with `--warm-up 4s --duration 8s`, on another host. All audits passed, no map changed, and no call ended as unknown. [Performance](figures-of-0.6.0.md#an-overload) has this build's figures, which meet the target in all three runs. Release 0.5.0 did 16%, 16% and 15% of its peaks of 57,100, 64,200 and 79,400 trades/s, and its databases reached 2.17 to 2.41 times their live data.

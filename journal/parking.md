@@ -58,7 +58,7 @@ The program's code cannot go on huge pages on those machines' kernel. A profile-
 
 ## Against release 0.5.0
 
-Static builds of 70dad0d and d35c4129 and PostgreSQL ran in turn on nine nodes, by [the manual's commands](../docs/performance.md#a-wide-cluster). No call failed, and every audit passed. On a calm host each first climbed steps of 3 s. It then ran for 60 s on a fresh cluster, at the highest rate that had kept a p99 of 9 ms, or else at the lowest.
+Static builds of 70dad0d and d35c4129 and PostgreSQL ran in turn on nine nodes, by [the manual's commands](figures-of-0.6.0.md#a-wide-cluster). No call failed, and every audit passed. On a calm host each first climbed steps of 3 s. It then ran for 60 s on a fresh cluster, at the highest rate that had kept a p99 of 9 ms, or else at the lowest.
 
 | Thousands of trades/s: p99, ms | Steps of 3 s, calm host | 60 s, calm host | 60 s, busy host (CPU stolen) |
 |---|---|---|---|

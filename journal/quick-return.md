@@ -17,7 +17,7 @@ writes zeros for each segment, where it would use an old one again.
 With three nodes and 15 shards in memory, at 10,000 trades/s, a node was away for 240 s. No shard came by snapshot, and the cluster was whole
 14.4 s after its start. A peer's log had 6.8 GB. No call failed, and the longest trade took 23 ms. That is one run on a crowded machine.
 
-[With 9 GB a node](../docs/performance.md#a-nodes-return), again no shard came by snapshot, and the aim of 60 s was met. A peer's log had 3.7 GB, and the audit passed. But the longest trade took 727 ms, and the p99 of the whole 280 s was 79 ms. The run did not record when those waits fell. I suspect the catching up, and have not traced it.
+[With 9 GB a node](figures-of-0.6.0.md#a-nodes-return), again no shard came by snapshot, and the aim of 60 s was met. A peer's log had 3.7 GB, and the audit passed. But the longest trade took 727 ms, and the p99 of the whole 280 s was 79 ms. The run did not record when those waits fell. I suspect the catching up, and have not traced it.
 
 ## A copy stayed at its floor
 

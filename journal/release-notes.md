@@ -1,50 +1,173 @@
-# What each earlier release changed
+# What each release changed
 
-[The changelog](../CHANGELOG.md) has a summary of each, with its formats and the steps of its upgrade. These are the full lists, as they were written then.
+[The changelog](../CHANGELOG.md) has a summary of each, and the steps of its upgrade. These are the full lists of changes and formats, as they were written then.
+
+## After 0.7.0
+
+Fixes marked (3) need `catena upgrade`, which gives level 3.
+
+### New
+
+- **Every connection without TLS has checksums,** between the servers, the commands and the Go client. `catena_damaged_connections_total` counts those that brought damaged bytes.
+- **A [Python client](../docs/build/python.md),** for threads and for asyncio.
+- The schema compiles in Java, C#, C++ and Python.
+- The Go client has `Connect`, `CountUpTo` and `Txn.AsNewCall`.
+- [Erasing a player](../docs/build/erasure.md) lists each place that keeps a deleted value.
+- The manual calls what an ended named ID leaves a *remnant*, where it said *mark*.
+- `scripts/crowd.py` scores a cluster under 1,498 clients.
+
+### Lost writes
+
+- **`promote` closes the old cluster by an entry in each shard's log** (3), and so does an archiver that finds its archive promoted. A thaw could leave two clusters that took writes, and the standbys of two archives could both be promoted.
+- **Each of up to four archives keeps its backlog** (3), also on a `low` disk. If that fills a disk, the refusal names the archive and the command that releases it.
+- **After a restart of the whole membership service, no shard goes on from its folders until every chain has been heard.** Older folders could give a range two owners. One dark node or rack still holds up only its own shards. A chain that has lost two members by then waits for one of them, or for `recover --without`.
+- `accept-loss` and `recover --without` could turn to another history. They now lapse. A rebuild with `--stopped` could open the older of two histories.
+- One flipped bit could change an acknowledged write. Each member now checks the checksum that the head has made (3).
+- **Read errors that pass no longer cost data.** A node used to delete a log that it could not read at its start, and a storage pool that was briefly full could close a shard for good. A node now keeps what it cannot read. If a shard waits for that, the node starts again by itself once reads work. If the shard has gone on without it, the writes that were left out are set aside under an alarm.
+- A copy that 0.2.0 had left out of a recovery could be erased.
+
+### Doubled writes and wrong answers
+
+- **After any forced recovery, a shard learns which of its lost commits other shards have applied.** An update could pay a second guest, a resolve could cancel a commit whose guest was paid, and a new name could be `TOO_OLD`. Until that check has ended, the shard's updates, resolves, commits over several partitions, backups and moves wait, and the status says for which shard. A check that may have missed a guest also goes by the clock, as 0.7.0 did, and a whole export gives that rule to every shard of its target. So do a standby, a restore and a copy from before such a check has ended (3).
+- A thaw, a refill or an import could bring back an earlier use of a name, and so let a later one that was lost pay its guest again (3). So could the end of a resolve or a refusal with a short keep (3).
+- A late repeat that asked for a longer keep could apply again, and one from a fast clock could get the outcome of the name's next use.
+- A retry with an expiring ID could apply again after an export and import. In an import or a copy, an applied outcome now replaces a refusal of the same ID.
+- A credit could pass an acknowledged one, and leave its key with another version than the last commit had returned.
+- **A page or a count that one read cannot finish is an error.** It used to stop at 8 MiB or 32,000 keys and look whole, so the guide's `Rank` was wrong on large boards.
+- After a forced recovery, the feed's oldest start could leave out records. It is now `REWOUND`.
+- `catena txn --keep-id` could be `TOO_OLD` just after `forget-ids` or a resolve.
+- `replace-member` could succeed before the service could survive another failure, and `retire` was audited only afterwards.
+
+### Outages
+
+- A refill brings the ranges that had moved to the lost shard, and a standby that is older than its archive's `--keep` can refill one.
+- A shard that was added just as the service was lost closed all shards.
+- Thousands of scans over the same partitions slowed each other to a standstill.
+- Without privileges, on a system whose default is BBR, connections kept BBR. They now use Reno there.
+
+### Formats
+
+Those of 0.7.0 are read as they are, and a cluster keeps to them until `catena upgrade`.
+
+| Format | Version at level 3 | Change |
+|---|---|---|
+| [A node's folder](../internal/replication/wal/FORMAT.md); the membership service's state; its log | **6**; **5**; **4** | The level, and the log's record 17 |
+| [An entry's payload; a shard's database](../internal/storage/store/FORMAT.md) | 3; 3, as before | Ceding, archives' slots, and the check after a loss |
+
+## 0.7.0
+
+This release only fixes bugs. Those marked (2) need `catena upgrade`, which gives level 2.
+
+### Lost writes
+
+- **A restore, a standby and `--check-only` prove** that they have every value and one chain of entries. The harmed times of an older archive are refused. The archiver reads its files back, notices lost and damaged ones, and heals with a full backup.
+- **The feed keeps what an archive still lacks,** beyond `--size` and until a disk is `low` (2).
+- `promote` could open a second writable cluster, or one without the last writes. Pruning could delete a backup under a restore, and a backup that was taken over could delete its successor.
+- An archive goes on after the clocks were ahead, and after `accept-loss` has emptied a shard. It shows a gap for a refusal while the feed was off (2).
+- A service that halts closes the chains that it may have recovered from older folders, and the status names a moved range that such a shard may have served (2).
+- A rebuild could choose the older of two histories. The shard now waits for the operator's choice.
+- A refill just after `accept-loss` could leave a range empty.
+- **The shard decides each step of a partition's restore** (2). `--as` erases no key, a late step does nothing, and `catena reopen` gives a restore up, also on a full disk.
+- The feed dropped large values after a move, or too early. `catena feed` changes only the settings that it is given.
+- A delayed `discard` or `accept-loss` could act in a later outage. A node now erases a copy only after a full one has answered it.
+- One damaged value in a log could pass for a torn end, and drop all later writes of its shard.
+- `import --overwrite` deleted a live key whose line had expired.
+
+### Wrong answers
+
+- **No retry or delayed repeat applies again after its named ID has ended,** or a partition's restore has undone it (2). Backups, moves and exports carry that fence. An undone expiring ID is `TOO_OLD`.
+- **After a forced recovery has lost its home, a retry pays no guest again,** and after `accept-loss` a resolve reports no cancellation (2). A partition's copy under its own name has the named IDs, and a retry of its expiring ones is `TOO_OLD`, whatever the window.
+- A standby whose primary has had many recoveries, and a partition's copy in another cluster (2), repeat none of their source's versions.
+- A late `forget-ids` erases no later refusal, and a head that cannot tell the time replays no name that may have ended.
+- A partition's copy names the IDs that have another outcome in its target.
+- A repeat from a clock that is over a minute ahead gets `CLOCK_AHEAD`, and no replay.
+- A reshard fills no shard that isolates a partition, and the refusal of an old head names the level.
+- A resolve takes `keep_id_ms` and `began_at_ms`, as `ResolveTxn` does in Go.
+- A client's scan could show half of a trade, and TypeScript dropped a floor or a filter of the wrong shape.
+- A refill of a lost shard keeps its backup's commits whole (2), and `half-applied` names those that a partition's restore has split.
+- **The feed's "caught up" has the proof of a read,** and includes guests' parts. So has each empty batch after it. Pages take the shards in turn and name one that they lack, and no empty transaction is invented. A feed from a time has nothing earlier, and a start over 3 s ahead is invalid. A partition's cursor is refused if the certificate leaves that out.
+- A call over several partitions has the outcome that it would have in one. A size limit hides no conflict or refusal (2), and a scan shows no expired key that a read holds.
+- A backup or an export is of exactly one instant. Of a `freeze` and a `thaw` at once, one fails, and a refused `thaw` thaws nothing.
+- The status shows ranges without an owner, and closed partitions.
+- A certificate for `game-a` reached `game-ab`, and one that had ended kept its connections. `forget-ids` and imports of IDs are audited, and a line of the audit is written before its call acts. Deleted keys leave the index of deadlines.
+- An operator's call lapses if it is held up for 20 s on its way.
+- Times may have a space, lower case or `+0530`, and durations may be `30d` or `1h 30m`. An unset time is refused.
+
+### Outages
+
+- **Racks or links that flap or lose packets are replaced,** whatever their rhythm, and the lead leaves them. A leader that cannot hear a shard's survivor hands over (2).
+- **Saves are no longer sent ahead,** which made them fail on disks that keep stalling. A returning node no longer exits if its disk stalls.
+- Trades between shards go round dead links, and follow a move without the membership service (2).
+- A guest that is down holds up no other call of a Go client or a stream. Many ranges in a guest stop no shard, and slow reads starve no write.
+- gRPC and JSON calls go round a dead link (2), and TypeScript leaves a node that keeps turning it away.
+- A refill works after `isolate` and reshards, and a dead source blocks no other move.
+- Consumers of the feed keep to `--memory`, and so do large reads over several partitions (2).
+- Large values that are read in a guest or moved into one jam no slow link. A lost one is sent again after up to 1.5 s, or 5 s behind many others. A busy shard takes part in moves, and the Go feed leaves a dead connection.
+- Slow nodes displace no sound stand-in, and a node that lags far behind is replaced even in a strained cluster. A member that keeps dying unseats no leader, and one with an old folder catches up from any. For that, a returning member can be ready 4 s later.
+- One client cannot take every place. Small writes pass a large one that waits for a flush.
+- Freed space counts at once, a full node frees a damaged copy, and a stand-in that is short of room copies early. Nothing overfills the log in a stall.
+- `verify` follows a new head after a shard was added, and `reshard` refuses nothing on a stale report.
+- A start of the feed succeeds or ends for a true reason after any series of moves and recoveries.
+- A replay asks again for a file that it could not read.
+- A new folder is not taken for one of 0.4.0. `upgrade` and `reshard` return only once their change shows.
+- A brief load keeps no new node from its share.
+- Keys expire on a head that reaches only the leader (2), and on time after a pause.
+
+### Formats
+
+Those of 0.6.0 are read as they are, and a cluster keeps to them until `catena upgrade`.
+
+| Format | Version at level 2 | Change |
+|---|---|---|
+| [A node's folder](../internal/replication/wal/FORMAT.md); the membership service's state; its log | **5**; **4**; **3** | The level |
+| [An entry's payload; a shard's database](../internal/storage/store/FORMAT.md) | 2; 3, as before | Records 25 to 28, the meta's fields 15 to 20, stamps and marks of named IDs, and guests' traces |
+| [An archive](../internal/backup/format/FORMAT.md) | **2** | It may have those, and each entry has its level and a copy of `archive.json`. That file is replaced once, so a mirror must copy changed files |
+| [A backup](../internal/backup/format/FORMAT.md#the-files); [an archive](../internal/backup/format/FORMAT.md#an-archive) | 3; 1, as before | The earliest call, marks, and records that fence rival commands |
+| [An export](../docs/operate/backup.md#export-and-import) | None | Lines of marks, traces and losses. Those of level 2 need that level |
 
 ## 0.6.0
 
 ### New
 
-- **[Wide clusters](../docs/performance.md#a-wide-cluster) with TLS take far less CPU,** and gets are quicker than trades. A quiet node with few connections no longer waits for a clock. A busy node that has its cores to itself [pins its loops](../docs/settings.md) to them.
-- Nodes and Go clients [send fewer packets](../docs/node.md) while those stand in queues, and a client of a large cluster takes less CPU.
+- **[Wide clusters](figures-of-0.6.0.md#a-wide-cluster) with TLS take far less CPU,** and gets are quicker than trades. A quiet node with few connections no longer waits for a clock. A busy node that has its cores to itself [pins its loops](../docs/reference/command-line.md#settings) to them.
+- Nodes and Go clients [send fewer packets](../internal/node/README.md) while those stand in queues, and a client of a large cluster takes less CPU.
 - A node's connections are limited only by its files and memory, and a Go client mostly needs one to each node. A crowd that connects at once leaves the cores to those who are connected.
-- **[Shards can be added and emptied while the cluster serves](../docs/resharding.md):** `catena reshard N` and `catena isolate PARTITION`. A shard above `--split-at`, 64 GiB by default, splits by itself. `catena open-lost-ranges` opens the ranges that a forced recovery has left without a shard.
-- **[Named IDs can end](../docs/api.md#request-ids):** `keep_id_ms`, `catena forget-ids`, and `export --ids` for a realm that is merged. A new one mostly needs no disk read. No retry applies twice because its ID has ended or been forgotten meanwhile.
+- **[Shards can be added and emptied while the cluster serves](../docs/operate/maintenance.md#add-shards):** `catena reshard N` and `catena isolate PARTITION`. A shard above `--split-at`, 64 GiB by default, splits by itself. `catena open-lost-ranges` opens the ranges that a forced recovery has left without a shard.
+- **[Named IDs can end](../docs/build/api.md#request-ids):** `keep_id_ms`, `catena forget-ids`, and `export --ids` for a realm that is merged. A new one mostly needs no disk read. No retry applies twice because its ID has ended or been forgotten meanwhile.
 - A node that returns within the grace period takes only what it missed, since its peers' logs now grow for it. One with no copy takes a snapshot rather than a long log.
-- A node keeps its places in a bulk load. `catena wait` no longer waits for [one slow node in 50](../docs/operations.md), unless given `--whole`.
-- A node with [long queues](../docs/membership.md#nodes-that-lag) gives up being a head or a tail, and is spared stand-ins. A returning node catches up from its quicker peer.
+- A node keeps its places in a bulk load. `catena wait` no longer waits for [one slow node in 50](../docs/operate/maintenance.md), unless given `--whole`.
+- A node with [long queues](../internal/membership/README.md#nodes-that-lag) gives up being a head or a tail, and is spared stand-ins. A returning node catches up from its quicker peer.
 - A copy uses the cores and the disk that are spare. `--copy-rate` is now 320 MiB by default, and a busy node gives a copy a quarter of it, not two fifths.
-- **A commit, a read or an `Update` can span [16 partitions](../docs/api.md#several-partitions),** in one call and under one ID, on every interface. `credit` adds to a counter without making other trades wait. Both need `catena upgrade`. The status and the metrics show keys that stay held, `catena bench` has `--cross` and `--house`, and `examples/escrow` is now one commit.
-- `catena half-applied` finds the commits over several partitions that [a loss has split](../docs/failures.md#commits-that-a-loss-has-split), with or without the change feed.
-- **[A change feed](../docs/changes.md),** after `catena upgrade`. `catena feed --keep 4h` turns it on, and `catena changes`, Go, gRPC, JSON and TypeScript follow it. `catena bench feed` measures its consumers.
-- [Placement](../docs/membership.md#placement) and the choice of heads follow bytes, calls and the disks' sizes. An uneven cluster starts to move shards a few minutes after its members are upgraded.
-- **`catena partitions`** lists [the hottest and the largest](../docs/monitoring.md#hot-and-large-partitions). The status page shows hot partitions and keys, and each shard's size.
-- In an [overload](../docs/memory.md#overload), saves and reads no longer push trades out, and the Go client sheds the surplus before it is sent.
-- A weak node is no longer [replaced as slow](../docs/failures-in-detail.md#slow-nodes) during a bulk load, and an overload lets no faulty one back in.
-- **Saves are [sent ahead](../docs/background-work.md#bulk-writes) of their commit,** after `catena upgrade`, so trades no longer wait for their syncs. Their pace follows a rise in all calls at once.
-- **Background writes [take turns](../docs/background-work.md#the-turnstile) at the disk,** so the log's syncs wait behind less. A busy node keeps up to 1.5 GiB of spare files, and uses more of `--memory` to collect garbage less often.
+- **A commit, a read or an `Update` can span [16 partitions](../docs/build/api.md#several-partitions),** in one call and under one ID, on every interface. `credit` adds to a counter without making other trades wait. Both need `catena upgrade`. The status and the metrics show keys that stay held, `catena bench` has `--cross` and `--house`, and `examples/escrow` is now one commit.
+- `catena half-applied` finds the commits over several partitions that [a loss has split](../docs/operate/recovery.md#commits-that-a-loss-has-split), with or without the change feed.
+- **[A change feed](../docs/build/change-feed.md),** after `catena upgrade`. `catena feed --keep 4h` turns it on, and `catena changes`, Go, gRPC, JSON and TypeScript follow it. `catena bench feed` measures its consumers.
+- [Placement](../internal/membership/README.md#placement) and the choice of heads follow bytes, calls and the disks' sizes. An uneven cluster starts to move shards a few minutes after its members are upgraded.
+- **`catena partitions`** lists [the hottest and the largest](../docs/operate/monitoring.md#busy-and-large-partitions). The status page shows hot partitions and keys, and each shard's size.
+- In an [overload](../docs/operate/capacity.md#overload), saves and reads no longer push trades out, and the Go client sheds the surplus before it is sent.
+- A weak node is no longer [replaced as slow](../internal/membership/README.md#slow-nodes) during a bulk load, and an overload lets no faulty one back in.
+- **Saves are [sent ahead](../internal/storage/background/README.md#bulk-writes) of their commit,** after `catena upgrade`, so trades no longer wait for their syncs. Their pace follows a rise in all calls at once.
+- **Background writes [take turns](../internal/storage/background/README.md#the-turnstile) at the disk,** so the log's syncs wait behind less. A busy node keeps up to 1.5 GiB of spare files, and uses more of `--memory` to collect garbage less often.
 - A busy node makes far less garbage, above all while calls queue, so its p99 is shorter.
 - A busy node keeps collecting dead saves, and takes fewer new ones while it is behind.
 - The simulator runs the real store and transactions, and mixes the programs of two levels.
 - **A cluster has a level,** which `catena upgrade` raises. The status, its page and the metrics show it, and what an upgrade waits for.
-- At level 1 a log entry is a list of [tagged records](../docs/formats-store.md#an-entrys-payload) with a time that never falls, and a database has format 3.
-- **[Continuous backup](../docs/archive.md).** `catena backup --follow` archives every change, `catena restore --at` fills a new cluster with the state at any time, or with `--partition` takes one realm back in a running one, and `catena restore --follow` keeps a standby until `catena promote`, which also works when the archive is lost. Metrics and alerts give their age.
-- **Backups scale.** The target can be [an S3-compatible store](../docs/backup.md#a-store), which every node writes and reads itself. A backup carries on through restarts, failovers and its own crash. At level 1 it has format 3, which this release's command can restore into a cluster of 0.5.0 unless it has deadlines or holds.
-- **Access by partition.** `catena certs issue --partitions game-a/` [limits](../docs/security.md#access-by-partition) a reader or a writer. Servers of 0.5.0 refuse such a certificate.
-- **[Keys that expire](../docs/api.md#keys-that-expire),** after `catena upgrade`. A Go client of 0.5.0 reads them without their deadlines. `catena get` has `--json`.
-- The manual is sorted by reader, and has a guide to [modelling a game](../docs/modelling.md).
-- **A [TypeScript client](../docs/typescript.md)** for Node.js, which replaces `examples/node`.
-- A commit can [get](../docs/api.md#operations) small values, and [a peek](../docs/api.md#request-ids) looks at an ID without cancelling it. [Scans](../docs/api.md#scans) can go in reverse, or only count. All four need `catena upgrade`.
-- Every operator's call and every `clear_partition` is [logged](../docs/security.md#the-audit) with its certificate's name, at the new level `AUDIT`.
-- [Health checks](../docs/monitoring.md#health-checks) need neither a certificate nor TLS, and gRPC has its standard health service. Any other request without a certificate gets HTTP 403 instead of a failed handshake.
+- At level 1 a log entry is a list of [tagged records](../internal/storage/store/FORMAT.md#an-entrys-payload) with a time that never falls, and a database has format 3.
+- **[Continuous backup](../docs/operate/backup.md#an-archive).** `catena backup --follow` archives every change, `catena restore --at` fills a new cluster with the state at any time, or with `--partition` takes one realm back in a running one, and `catena restore --follow` keeps a standby until `catena promote`, which also works when the archive is lost. Metrics and alerts give their age.
+- **Backups scale.** The target can be [an S3-compatible store](../docs/operate/backup.md#in-an-s3-bucket), which every node writes and reads itself. A backup carries on through restarts, failovers and its own crash. At level 1 it has format 3, which this release's command can restore into a cluster of 0.5.0 unless it has deadlines or holds.
+- **Access by partition.** `catena certs issue --partitions game-a/` [limits](../docs/operate/security.md#access-by-partition) a reader or a writer. Servers of 0.5.0 refuse such a certificate.
+- **[Keys that expire](../docs/build/api.md#keys-that-expire),** after `catena upgrade`. A Go client of 0.5.0 reads them without their deadlines. `catena get` has `--json`.
+- The manual is sorted by reader, and has a guide to [modelling a game](../docs/build/modelling.md).
+- **A [TypeScript client](../docs/build/typescript.md)** for Node.js, which replaces `examples/node`.
+- A commit can [get](../docs/build/api.md#operations) small values, and [a peek](../docs/build/api.md#request-ids) looks at an ID without cancelling it. [Scans](../docs/build/api.md#scans) can go in reverse, or only count. All four need `catena upgrade`.
+- Every operator's call and every `clear_partition` is [logged](../docs/operate/security.md#the-audit) with its certificate's name, at the new level `AUDIT`.
+- [Health checks](../docs/operate/monitoring.md#health-checks) need neither a certificate nor TLS, and gRPC has its standard health service. Any other request without a certificate gets HTTP 403 instead of a failed handshake.
 - A reply that gzip would not shrink is no longer compressed.
 - `deploy/` has a Grafana dashboard, and the release package has the manual, the schema and the source.
 - **`catena retire`** makes a frozen cluster turn all callers away for good, and deletes no data. The cut-over uses it, so old machines that boot answer no stale reads.
 
 ### Wrong answers and lost writes
 
-- A node or member that still answers [keeps its name](../docs/failures.md#two-processes-with-one-name) from a process on a copy of its folder. Nodes of 0.5.0 are protected too, once the members are upgraded.
+- A node or member that still answers [keeps its name](../docs/operate/failures.md#two-processes-with-one-name) from a process on a copy of its folder. Nodes of 0.5.0 are protected too, once the members are upgraded.
 - A chain whose members all return on older copies of their folders waits, if the membership leader has heard of later writes.
 - A node that release 0.4.0 removed no longer takes its name back from a new one.
 - `catena remove` exits with 1 until enough nodes have stored the removal. Repeat it.
@@ -83,9 +206,25 @@
 - A log gives its space back even if the disk has no block left for a new segment.
 - A failover no longer stops an `import` of keys that are there already.
 - In a backlog that outlasted the time between two flushes, calls on cold data could read the disk again and again without ending.
-- **A small node could pass `--memory`** in moves, backups and restores, with gigabytes of data, or with long names of partitions. Its caches now [give way](../docs/memory.md) to work in progress.
+- **A small node could pass `--memory`** in moves, backups and restores, with gigabytes of data, or with long names of partitions. Its caches now [give way](../docs/operate/capacity.md#memory) to work in progress.
 - **Shards could not move off disks that another program kept full.**
 - **A node on a crowded machine could pass `--memory` in a flood of the greatest values.** Near its budget, large buffers now wait for a garbage collection.
+
+### Formats
+
+Those of 0.5.0 are read as they are, and a cluster keeps to them until `catena upgrade`.
+
+| Format | Version at level 1 | Change |
+|---|---|---|
+| [A node's folder](../internal/replication/wal/FORMAT.md) | **4** | The level, entries whose values were sent ahead, and the cuts of unfinished backups |
+| [An entry's payload](../internal/storage/store/FORMAT.md#an-entrys-payload) | **2** | Tagged records, with a level and a shard time |
+| [A shard's database](../internal/storage/store/FORMAT.md) | **3** | A meta of tagged fields, deadlines, the change feed, holds and decisions, and the ranges that it owns |
+| The membership service's state; its log | **3**; **2** | The level |
+| [A backup](../internal/backup/format/FORMAT.md#the-files) | **3** | Pieces, deadlines, holds and decisions, and each shard's ranges. Formats 1 and 2 restore |
+| [An archive](../internal/backup/format/FORMAT.md#an-archive); a cursor of the feed | **1**; **`c1`** | New |
+| [An export](../docs/operate/backup.md#export-and-import) | None | `expires_at_ms`, and with `--ids` the lines of request IDs. An `import` of 0.5.0 refuses both |
+| Messages between servers | 3, as before | New ones are sent only at level 1 |
+| The Go client's stream; gRPC and JSON | `catena/1`; `catena.v1`, as before | New calls, operations and fields |
 
 ## 0.5.0
 
@@ -114,7 +253,7 @@
 - **`restore` opened shards that it had not filled,** if one was emptied or rolled back during or after a restore. It now fills every shard that lacks the backup, and each counts its records before it opens. In a frozen cluster such a shard is frozen again.
 - **Two backups into one folder** both succeeded and left neither. The second is refused. A head hands no command of any release a shard in the middle of a restore.
 - **`import` refuses a streamed export that broke off,** also at the end of a line or before its first. It refuses invalid UTF-16, no longer drops a key that has a chosen twin, and with `--overwrite` leaves equal keys alone, which costs a read.
-- **[The cut-over](../docs/operations.md#cut-over-to-a-new-cluster) leaves no stale reads:** the new cluster stays frozen until the old one has stopped.
+- **[The cut-over](../docs/operate/maintenance.md#cut-over-to-a-new-cluster) leaves no stale reads:** the new cluster stays frozen until the old one has stopped.
 - Commands outlive the node that `--cluster` names. A backup or a restore failed if that one died. An operator's call leaves a hung process after 3.5 s, where it failed after 20.
 - A restore sends only as much at once as its link carries in time. Over a slow one it could fail at every run.
 - SIGINT and SIGTERM end a command that waits for its pipe. An export that nobody reads frees all its checkpoints after 10 minutes, and so does a command that is stopped.
@@ -193,11 +332,11 @@
 - An idle node takes gzipped saves and several calls of 4 MiB in gRPC. Large bodies, and large reads in batches and streams, wait for memory.
 - A gateway that is short of memory no longer forgets calls.
 - A batch's reply keeps to 16 MiB. A call whose answer would not fit is retryable, and such a resolve unknown. A batch that finds no room is retryable.
-- **gRPC and JSON calls [give way](../docs/memory.md#the-ledger)** if others lack the memory that they hold, and their shard has answered none for 2 s or has held up their partition's large writes for that long. They then end before their deadline: as unknown if the shard may have them, and otherwise as retryable. Release 0.4.0 kept them until the deadline. The time on a slow link to the shard does not count, but a shard that itself needs over 2 s for a commit is hit too. Repeat such a call under its ID, or give the node more memory. One shard's calls in progress may have half of the memory for clients' connections. A request waits for memory for 10 s in all.
+- **gRPC and JSON calls [give way](../internal/node/README.md#the-ledger)** if others lack the memory that they hold, and their shard has answered none for 2 s or has held up their partition's large writes for that long. They then end before their deadline: as unknown if the shard may have them, and otherwise as retryable. Release 0.4.0 kept them until the deadline. The time on a slow link to the shard does not count, but a shard that itself needs over 2 s for a commit is hit too. Repeat such a call under its ID, or give the node more memory. One shard's calls in progress may have half of the memory for clients' connections. A request waits for memory for 10 s in all.
 - A server gets into a full node at its first try, while a crowd keeps connecting. In TLS it offers the protocol `catena/server` for that.
 - A paused gRPC client is closed, and no longer stops others' large calls.
 - A Go client that is idle during a move to other machines follows the cluster. It keeps one connection open for that, and fetches the map when told of new nodes or when that connection ends.
-- **A node counts its callers' connections, streams and half-sent requests towards `--memory`,** also in builds with cgo, and answers HTTP 503 or `unavailable` beyond that. So a small node [admits fewer](../docs/memory.md): one of 256 MiB takes 570 open gRPC streams where it took about 2,000, 380 if each has its own connection, and about 400 Go clients with three connections in TLS. It also keeps a wider margin under a flood of large values, at the price of more collections. One HTTP/2 request now moves at most 64 KiB in a round trip.
+- **A node counts its callers' connections, streams and half-sent requests towards `--memory`,** also in builds with cgo, and answers HTTP 503 or `unavailable` beyond that. So a small node [admits fewer](../docs/operate/capacity.md#memory): one of 256 MiB takes 570 open gRPC streams where it took about 2,000, 380 if each has its own connection, and about 400 Go clients with three connections in TLS. It also keeps a wider margin under a flood of large values, at the price of more collections. One HTTP/2 request now moves at most 64 KiB in a round trip.
 - A slow call no longer makes other calls' deadlines late. A partition that a long range condition holds no longer keeps the Go client from sending other partitions' calls.
 - The Go client replaces a silent connection after 2 s, however much it has written to it, and also if the calls on it have ended meanwhile.
 - The Node.js stream example leaves a node that is silent or cut off. Programs that copied it need its timer.
@@ -215,13 +354,23 @@
 
 [The journal](earlier-figures.md#what-the-fixes-of-050-cost) has what all this costs in CPU.
 
+### Formats
+
+| Format | Version | Change |
+|---|---|---|
+| A node's folder | **3** | Longer fingerprints of requests, buckets of expiring IDs, a record for an ID that is too old, and the commit point in each entry's record. Formats 1 and 2 open as they are |
+| The membership service's state | **2** | A recovery's evidence, and what each operator's word covers. Format 1 is upgraded as it is read |
+| A backup | **2** | The longer fingerprints. Format 1 restores |
+| Messages between servers | **3** | Checks of links, resumed copies, and more in a recovery's reports |
+| The Go client's stream; gRPC and JSON | `catena/1`; `catena.v1` | Nodes give no credit, and send signs of life |
+
 ## 0.4.0
 
 ### Wrong answers and lost writes
 
 - **A scan could miss live keys, and a false range guard could hold,** if a merge ended while a flush was entering the database.
-- **A forced recovery erased the only copy of some writes.** After `accept-loss`, `recover --without`, `destroyed` or a rebuild, every node that was silent or has writes that were left out [keeps its copy](../docs/failures.md#after-a-forced-recovery) until `catena discard`. That includes a folder that the recovery never saw, and a snapshot of a disk from before a `discard`.
-- **Two rebuilds of the membership service could use the same epochs,** and a third then mixed their histories or erased one. Each now has its own. A shard that went on after both [waits for the operator's choice](../docs/membership-rebuild.md#which-shards-come-back).
+- **A forced recovery erased the only copy of some writes.** After `accept-loss`, `recover --without`, `destroyed` or a rebuild, every node that was silent or has writes that were left out [keeps its copy](../docs/operate/recovery.md#after-a-forced-recovery) until `catena discard`. That includes a folder that the recovery never saw, and a snapshot of a disk from before a `discard`.
+- **Two rebuilds of the membership service could use the same epochs,** and a third then mixed their histories or erased one. Each now has its own. A shard that went on after both [waits for the operator's choice](../internal/membership/RECOVERY.md#which-shards-come-back).
 - **`accept-loss` left out writes that a node still had,** if the newest log began above every database. After a rebuild, `recover --without` took a node that was still running, and a shard with folders from 0.2.0 could ask for `accept-loss` in vain.
 - **Versions repeated after a forced recovery.** A version or range guard that saw a lost write is now a conflict.
 - **One rack could acknowledge writes alone.** In a cluster of three racks or more, a shard needs members in two, unless `--min-copies` is 1. Otherwise it waits, even if it is in one rack already, and `catena status` says why. Status, the metrics and the alerts show chains that span too few racks. Clusters of one or two racks work as before.
@@ -234,9 +383,9 @@
 ### Mistakes that are now errors
 
 - **`spend` in JSON, gRPC and the command:** `{"key": "alice/gold", "spend": 100}` and `catena spend`. A negative or missing amount is invalid. With `add` and `floor`, a negative price paid the buyer.
-- **Only an applied write or an answered read is a success** in JSON and gRPC. Every other outcome has [an error status](../docs/api.md#statuses), and retryable and unknown are 5xx.
-- **[Unset values](../docs/api.md#unset-values):** an empty prefix to delete, a commit with no operations or guards, the zero `catena.ID`, and an empty `--cluster-id` or `CATENA_CLUSTER_ID`. `ClearPartition`, `clear_partition` and `catena clear` delete a whole partition.
-- **[Settings](../docs/settings.md) are read as they were meant, or refused.** That covers comments and quotes in variables, spaces in lists, `1,5GiB`, spellings of one rack, and near misses such as `CATENA_SHARD`.
+- **Only an applied write or an answered read is a success** in JSON and gRPC. Every other outcome has [an error status](../docs/build/http.md#statuses), and retryable and unknown are 5xx.
+- **[Unset values](../docs/build/api.md#limits):** an empty prefix to delete, a commit with no operations or guards, the zero `catena.ID`, and an empty `--cluster-id` or `CATENA_CLUSTER_ID`. `ClearPartition`, `clear_partition` and `catena clear` delete a whole partition.
+- **[Settings](../docs/reference/command-line.md#settings) are read as they were meant, or refused.** That covers comments and quotes in variables, spaces in lists, `1,5GiB`, spellings of one rack, and near misses such as `CATENA_SHARD`.
 - **Releases do not mix.** Servers whose protocols differ refuse each other, and log both releases. Status shows each node's release.
 - **The escrow example** checks a trade before it takes the price. `Recover` refunds trades whose seller cannot be addressed, and goes on past a record that fails.
 
@@ -246,18 +395,18 @@
 - **Dead tables and log segments are written over** instead of freed, so the log's syncs seldom wait for discards. They wait in `spare/` in the data folder, and count as free space.
 - **One scheduler paces all background work** by its debt, and holds it back while the log's syncs are slow or calls wait for a core. Tables reach the disk in small bursts. Dead large values are also sought when a disk becomes nearly full.
 - **A busy node works in clocked rounds,** and writes each stream once in a round. That saves most CPU at low rates from many clients, and adds about a millisecond to the median wait under load. A node runs up to four more threads than `--cores`, for goroutines that wait for the disk. While it uses about half of its cores, its threads no longer interrupt each other.
-- **[Batches and streams](../docs/api.md#batches-and-streams) for other languages:** `Batch` in gRPC and JSON, and `Stream` in gRPC. Each call has its own outcome, ID and timeout.
+- **[Batches and streams](../docs/build/http.md#batches-and-streams) for other languages:** `Batch` in gRPC and JSON, and `Stream` in gRPC. Each call has its own outcome, ID and timeout.
 - **Scans of data on disk take about half the CPU.** The Go client takes a third less CPU at high rates, is cheaper with little to batch, and asks for the map less often while nodes are slow to give it.
 - **`catena bench kestrel --lasting-saves`** runs traffic whose saves reach the databases, and `--wave-every` adds waves of saves of up to 1 MiB. The report and the metrics have the disk's bytes by kind of work, and the log's write and sync times. `--via blocking --clients N` gives every client a caller.
 
 ### Memory, overload and planned work
 
-- **A node keeps to `--memory`** under scans, floods of the greatest values, JSON, mass deletes and clients that never read. [Memory](../docs/memory.md) gives the least budget for each kind of traffic. New metrics: `catena_memory_reserved_bytes` and `catena_memory_shortages_total`.
+- **A node keeps to `--memory`** under scans, floods of the greatest values, JSON, mass deletes and clients that never read. [Memory](../docs/operate/capacity.md#memory) gives the least budget for each kind of traffic. New metrics: `catena_memory_reserved_bytes` and `catena_memory_shortages_total`.
 - **An overloaded replica gives its clients credit,** and the Go client refuses the surplus, so accepted calls no longer wait for seconds. Older clients ignore the credit and keep working.
 - **Partitions share their shard fairly.** In any backlog they alternate, and a full one refuses only the busiest. Long scans and range conditions hold up only their own partition, and a call with many range guards ends in one attempt.
-- **`catena freeze` and `catena thaw`.** A [frozen](../docs/operations.md#freeze-and-thaw) cluster applies no write, through failovers, restarts and a rebuild, and serves reads and backups. So [a cut-over](../docs/operations.md#cut-over-to-a-new-cluster) by backup and restore loses nothing.
+- **`catena freeze` and `catena thaw`.** A [frozen](../docs/operate/maintenance.md#freeze-and-thaw) cluster applies no write, through failovers, restarts and a rebuild, and serves reads and backups. So [a cut-over](../docs/operate/maintenance.md#cut-over-to-a-new-cluster) by backup and restore loses nothing.
 - **`--await-restore`** starts a cluster that serves no call until it is restored. Calls to it, or to one in the middle of a restore, end at once as retryable. A restore or a backup leaves a hung head as soon as its shard has another.
-- **Status says** what a drain or a new node waits for, [what holds a disk's space](../docs/disk-space.md#what-holds-the-space), that the cluster is frozen or its restore unfinished, and without a quorum which nodes are dead.
+- **Status says** what a drain or a new node waits for, [what holds a disk's space](../internal/storage/space/README.md#what-holds-the-space), that the cluster is frozen or its restore unfinished, and without a quorum which nodes are dead.
 
 ### Slow machines
 
@@ -266,34 +415,56 @@
 - **A node that keeps failing** no longer restarts its grace period, and gets no shards until it has stayed up for two minutes. One that returns takes few snapshots at a time. A new leader of the membership service goes on with the grace period too.
 - **One slow link** is found, named in status, and routed around. A replica that gets stuck in an open epoch is replaced.
 
+### Formats
+
+| Format | Version | Change |
+|---|---|---|
+| A node's folder and its log | **2** | Drafts, and two new kinds of record. Format 1 opens as it is |
+| Messages between servers | **2** | Each call names its protocol |
+| A shard's database; a snapshot | 2 each | Two more optional fields, for the jumps of versions and for a freeze |
+| A log entry | 1 | A new kind, the steps of a freeze, and a mark on entries with large values |
+| The Go client's stream; gRPC and JSON | `catena/1`; `catena.v1` | New operations and calls. Older clients keep working, after the steps above |
+| A backup | 1 | None |
+
 ## 0.3.0
 
 - **A recovery never guesses.** A shard with no full member waits for all its nodes. It went on after 30 s, and lost acknowledged writes if two folders were older copies. `catena recover --without NODE|RACK` accepts that risk, and `catena status` offers it. A node that returns with writes which were left out keeps them under an alarm, until `catena discard NODE`.
 - **Dark members.** When a power cut leaves members of the membership service dark, `catena status` offers `catena recover --without ADDRESS`, and they can rejoin later. `replace-member` no longer hangs when a second member is missing.
-- **A damaged file no longer rolls a shard back in silence.** A bad record in Pebble's manifest, or an older copy of the log or of a database, is [found at the start](../docs/failures.md#damaged-files). A node also keeps a second copy of its `identity`.
+- **A damaged file no longer rolls a shard back in silence.** A bad record in Pebble's manifest, or an older copy of the log or of a database, is [found at the start](../docs/operate/failures.md#damaged-files). A node also keeps a second copy of its `identity`.
 - **An unreadable block costs one replica,** which is rebuilt, and so does a bad entry that a read of the log finds. Both stopped the node.
 - **A disk that breaks** during a comparison, a backup or a start stops its node with the cause. The node could panic or hang.
 - **Disks with sectors above 4 KiB** work, up to 64 KiB.
-- **`catena rebuild-membership`** [makes the membership service anew](../docs/membership-rebuild.md) from the nodes' folders, after most members, all their folders or all their addresses are lost. A service whose folders are older than the nodes' orders nothing until then, and raises an alert.
+- **`catena rebuild-membership`** [makes the membership service anew](../docs/operate/recovery.md#rebuild-the-membership-service) from the nodes' folders, after most members, all their folders or all their addresses are lost. A service whose folders are older than the nodes' orders nothing until then, and raises an alert.
 - **No node exits because another cluster's members answer.** It keeps serving, and logs the reason. One that starts with the wrong `--membership` waits and is not ready, where it used to exit.
 - **Saved games cost half the disk writes.** Values of 4 KiB or more are stored apart from the rows, and merges never rewrite them.
 - **Trades on data far larger than memory wait less.** Flushes and merges give way to calls, and a small node keeps the filters that save the most reads.
 - **`catena bench kestrel`** runs trades beside gets, saves and logins, on players of 75 KB each. `--dataset` lets any benchmark carry on with data that is already loaded.
 - **Metrics.** `catena_disk_used_bytes`, `catena_compaction_debt_bytes` and two counters of large values are new.
-- **Callers cannot use up a server's open files.** Connections, backups, requests for the status and the databases' tables [each have a share](../docs/ports.md#open-files). Servers and `catena status` get in while clients hold all of theirs. A client over the limit gets HTTP 503, where it used to wait.
+- **Callers cannot use up a server's open files.** Connections, backups, requests for the status and the databases' tables [each have a share](../internal/base/net/transport/README.md#open-files). Servers and `catena status` get in while clients hold all of theirs. A client over the limit gets HTTP 503, where it used to wait.
 - **The default `--memory`** is half of a container's or a unit's limit, if there is one, also in `catena up`.
 - **Slow DNS keeps no process out.** A look-up outlasts the dial that began it, and its answer serves while DNS is slow or down. A dial or a TLS handshake ends with its request.
 - **Certificates.** A server does not adopt a renewal that lacks its host. The expiry metric counts intermediates and the CA.
 - **`/readyz`** fails on a node that the membership service has turned away.
 - **`catena up`** exits, and shows the cause, when all nodes or all members of an existing cluster end before it is ready. It waited for ever.
-- **No call goes to another cluster.** Clients and commands ask all their addresses, and stop if those disagree. `Options.ClusterID`, `--cluster-id` and the header `Catena-Cluster` [pin the cluster](../docs/api.md#the-right-cluster). A client that outlives a restore gets `ErrWrongCluster`, and a silent address costs a command at most a second.
+- **No call goes to another cluster.** Clients and commands ask all their addresses, and stop if those disagree. `Options.ClusterID`, `--cluster-id` and the header `Catena-Cluster` [pin the cluster](../docs/build/api.md#the-right-cluster). A client that outlives a restore gets `ErrWrongCluster`, and a silent address costs a command at most a second.
 - **`null` in a JSON request is an error** that names the field. `"floor": null` spent without a floor.
 - **`catena import` replaces another value only with `--overwrite`,** and otherwise writes nothing. It is no way to restore one partition, and the docs no longer offer it as one.
 - **`ScanAll` and the scans of `Update` take time in proportion to their keys,** no longer hold up the shard's writes for long, and no longer fail at 48 MiB of keys. When writers starve them, the error is `ErrConflict` and says so.
-- **A full disk stops only new data.** Heads refuse growing writes with the retryable reason `DISK_FULL` [before any member is full](../docs/disk-space.md), and reads, deletes, failovers and restarts go on. Nodes used to exit, and could not start again. Shards move away from full nodes. Status, its page, metrics and alerts show each disk's room.
-- **Members of the membership service survive a full disk.** They [keep a reserve](../docs/disk-space.md#members-of-the-membership-service) for starts and failovers, and wait for space once it is spent. They used to exit.
-- **Deleted data [gives its space back](../docs/disk-space.md#deleted-data)** within two minutes, also on an idle cluster. So do expired request IDs and a quiet node's log.
+- **A full disk stops only new data.** Heads refuse growing writes with the retryable reason `DISK_FULL` [before any member is full](../docs/operate/capacity.md#disk-space), and reads, deletes, failovers and restarts go on. Nodes used to exit, and could not start again. Shards move away from full nodes. Status, its page, metrics and alerts show each disk's room.
+- **Members of the membership service survive a full disk.** They [keep a reserve](../internal/storage/space/README.md#members-of-the-membership-service) for starts and failovers, and wait for space once it is spent. They used to exit.
+- **Deleted data [gives its space back](../internal/storage/space/README.md#deleted-data)** within two minutes, also on an idle cluster. So do expired request IDs and a quiet node's log.
 - **Scans stay quick** after many deletes, by key or by prefix, and after many new keys. Readers no longer take a node past `--memory` after prefix deletes.
+
+### Formats
+
+| Format | Version | Change |
+|---|---|---|
+| A shard's database | **2** | Large values lie in packs. The first start upgrades format 1 |
+| A snapshot | **2** | It carries such a database |
+| A node's folder and its log | 1 | New files and new kinds of record. A node of 0.2.0 exits on such a log, and calls it damaged |
+| The membership service's messages, log and state; links between nodes and the membership feed | 1; `catena/1` | New fields and messages |
+| The Go client's stream; gRPC and JSON | `catena/1`; `catena.v1` | Older clients keep working |
+| A log entry; a backup | 1 each | None |
 
 ## 0.2.0
 
@@ -308,3 +479,31 @@
 - **`catena verify`** runs on all heads at once, and says why it repeated a comparison.
 - **`catena certs issue --renew`** syncs the new certificate before it replaces the old one.
 - `scripts/measure.sh` replaces `scripts/bench-case.sh`, and takes `RESTART=1` too.
+
+## 0.1.0
+
+The first release.
+
+- **Data.** Transactions within a partition, with counters, conditions, moves and prefix deletes; named and expiring request IDs; linearizable gets and scans, at the tail or on every replica; optimistic `Update`; `Resolve`.
+- **Interfaces.** A Go client with blocking and asynchronous calls; gRPC, gRPC-Web, Connect and JSON over HTTP; the `catena` command, with shell completion.
+- **Replication.** Chains of f+1 members, placed by rack; stand-ins for failed nodes and stalled disks; catching up from a log or a snapshot; recovery after a loss of power, also with lost or rolled-back disks; comparison of replicas by checksum, and rebuilding of those that differ; a membership service on Raft.
+- **Storage.** One log for each node, and tables in memory over Pebble for each shard. Data may be larger than `--memory`. Overload is turned away as retryable.
+- **Operations.** Mutual TLS with roles, and `catena certs`; adding, draining and removing nodes; replacing a member of the service; `destroyed` and `accept-loss`; rolling restarts with `catena wait`; online backup and restore; export and import; systemd units and a release script.
+- **Monitoring.** `catena status`, a status page, Prometheus metrics and alert rules, health checks, profiles, and logs as text or JSON.
+- **Tools.** `catena up` and `catena demo`; `catena bench`, with an audit and merging across machines; the same trade on Valkey, PostgreSQL and Pebble.
+- **Tests.** A deterministic simulator, fault scenarios on real processes, a checker of the documented promises, and fuzzers.
+- **Examples.** A shop and an escrow across partitions in Go, and a gRPC client in Node.js.
+
+Not offered: transactions across partitions, key expiry, a change feed, and changing the number of shards except by a backup and a restore.
+
+### Formats
+
+A process refuses any other version, and names it.
+
+| Format | Version |
+|---|---|
+| Streams: the Go client, links between nodes, the membership feed | `catena/1` |
+| gRPC and JSON | `catena.v1` |
+| A node's folder, its log, a log entry, a shard's database, and a snapshot | 1 each |
+| The membership service's messages, log and state | 1 each |
+| Backup | 1 |

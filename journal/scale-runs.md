@@ -1,6 +1,6 @@
 # The large runs, against their targets
 
-These are the runs behind [docs/scale.md](../docs/scale.md), with their commits, their targets and the builds that they compared. [What broke at each size](scale.md) has the causes.
+These are the runs behind [the figures of 0.6.0](figures-of-0.6.0.md#separate-machines), with their commits, their targets and the builds that they compared. [What broke at each size](scale.md) has the causes.
 
 ## 120 machines
 
@@ -98,7 +98,7 @@ These runs have the present failure detector, and up to as many nodes and shards
 
 The 236 machines had 1 ms added to every sync and 0.25 ms to every packet sent. They were a quarter to a half busy with no load, mostly in their tunnels, and the slowest were full after a rack's loss. Those stalled their chains again and again. The cluster was whole at the end, unattended.
 
-Most of those packets were the nodes' signs of life, which [now take turns](../docs/membership.md#finding-failures). 440 nodes on 40 such machines, with 2,000 trades/s, ran three times without that change and three times with it, alternately:
+Most of those packets were the nodes' signs of life, which [now take turns](../internal/membership/README.md#finding-failures). 440 nodes on 40 such machines, with 2,000 trades/s, ran three times without that change and three times with it, alternately:
 
 | | Without (c959fcd) | With (696dee0) |
 |---|---|---|
@@ -111,7 +111,7 @@ Each machine then still opened over a hundred TLS connections at once, for the s
 
 ## In simulation
 
-These times are **simulated**: 1,000 machines, 3,000 nodes and 6,000 shards, from `go run ./cmd/simulate --drill --leader-packets N`. [The model](../docs/testing.md#the-drill) charges nothing for CPU or handshakes, and leaves out Raft itself. Each figure is the longest wait in seeds 1 to 3. On the 1,000 real machines the leader's could send 25,000 packets a second, which is between 12,500 and 25,000 of the model's.
+These times are **simulated**: 1,000 machines, 3,000 nodes and 6,000 shards, from `go run ./cmd/simulate --drill --leader-packets N`. [The model](../internal/check/README.md#the-drill) charges nothing for CPU or handshakes, and leaves out Raft itself. Each figure is the longest wait in seeds 1 to 3. On the 1,000 real machines the leader's could send 25,000 packets a second, which is between 12,500 and 25,000 of the model's.
 
 | Step | No limit | N = 25,000 | N = 12,500 | Target |
 |---|---|---|---|---|
@@ -263,7 +263,7 @@ That run's failovers had no load, by my mistake, and the budget cannot pay for e
 | 232 again | e3fcfbc0 | **Failovers under load were no quicker,** on worse hosts. A load machine's peak rose from 9,800 to 16,200 trades/s. One of 16 audits was cut off by my time limit | 68 |
 | 60 | 82fdb8cf | The upgrade, the bulk load, the faults and the growth failed no call. The level was raised 8 s after the upgrade's load had ended. All 60 audits passed, and so did `promisecheck` on 399,077 calls | 99 |
 
-[The manual](../docs/scale.md) has the figures of the last three.
+[The manual](figures-of-0.6.0.md#separate-machines) has the figures of the last three.
 
 **The earlier 53% measured the load, not the servers.** 8,192 calls in flight on few load machines never reached the peak. In that set-up the 96 machines now did 1,990 each, against 1,160, and with enough load three times as much.
 The same step on the 420 was lost, with their failovers under load: I had allowed 55 s for a loading that took 55 to 68, and those load machines missed their start. I had made the same mistake on the 120. Load first, and choose the start afterwards.

@@ -1,6 +1,6 @@
 # What broke at each size
 
-The present figures and the machines are in [docs/scale.md](../docs/scale.md), and earlier ones at the end of this page. Every number here is from one run.
+The later figures and the machines are in [the figures of 0.6.0](figures-of-0.6.0.md#separate-machines), and earlier ones at the end of this page. Every number here is from one run.
 
 ## The simulator
 Nothing broke with 120, 1,000 or 3,000 nodes (4, 2 and 2 seeds). It models no limit on a machine's packets, which

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A trade between realms took three to five commits and a sweeper. It should be one call, exactly once, and no hot key should make it conflict. The starting design was two-phase commit in which the first partition decides and holds nothing. Its model had passed a million runs. [The architecture](../docs/several-partitions.md) has the rules as built.
+A trade between realms took three to five commits and a sweeper. It should be one call, exactly once, and no hot key should make it conflict. The starting design was two-phase commit in which the first partition decides and holds nothing. Its model had passed a million runs. [The architecture](../internal/storage/cross/README.md) has the rules as built.
 
 Unless said otherwise, rates are from three nodes on four crowded cores, with the files in memory, one run of 6 s. They show only large differences.
 
@@ -61,7 +61,7 @@ What is left is flat. Such a trade has five records, and each is read four times
 
 ## On the wide cluster
 
-[Performance](../docs/performance.md#trades-between-realms) has the figures. With no crossing trades, at 60,000/s and in turn, the commit before this work (c3fa5341) had a p99 of 10.5, 9.3 and 9.6 ms, and d4f968df 8.3, 8.6 and 8.7. Other work came in between, so that shows only that the rate has not fallen.
+[Performance](figures-of-0.6.0.md#trades-between-realms) has the figures. With no crossing trades, at 60,000/s and in turn, the commit before this work (c3fa5341) had a p99 of 10.5, 9.3 and 9.6 ms, and d4f968df 8.3, 8.6 and 8.7. Other work came in between, so that shows only that the rate has not fallen.
 
 Two aims are missed.
 

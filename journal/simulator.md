@@ -207,7 +207,7 @@ interval, from a count that is never above the detector's, so the fault was the 
 ## The drill
 
 The failure detector and the map's distribution changed after the only run on 1,000 machines, and the random runs report no times.
-So `--drill` plays that run's faults in virtual time. [Testing](../docs/testing.md#the-drill) has the model, and [Scale](../docs/scale.md#in-simulation) the results.
+So `--drill` plays that run's faults in virtual time. [Testing](../internal/check/README.md#the-drill) has the model, and [Scale](figures-of-0.6.0.md#in-simulation) the results.
 
 **It needed its own model of the stream.** A random run sends each report alone, plans after a random delay, and accuses only nodes that
 are really cut off. That suits safety, and gives wrong counts. In a drill a frame carries a heartbeat and all new reports, and a neighbour

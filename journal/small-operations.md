@@ -27,7 +27,7 @@ An update's look at its ID, with two guards that contradict each other, does not
 
 ## Times
 
-[The manual](../docs/performance.md#small-operations) has later figures, from a calm machine. These are the first. Three nodes of 256 MiB with their files in memory, and the client, on four cores of a machine with a load of over 40. Each figure is the median of at least 51 calls, or of 3 for a whole range.
+[The manual](figures-of-0.6.0.md#small-operations) has later figures, from a calm machine. These are the first. Three nodes of 256 MiB with their files in memory, and the client, on four cores of a machine with a load of over 40. Each figure is the median of at least 51 calls, or of 3 for a whole range.
 
 | | 1,000 keys | 1,000,000 |
 |---|---|---|

@@ -1,10 +1,10 @@
 # Runs that were not repeated
 
-These cases were last measured in full on releases 0.2.0 to 0.5.0, or on builds that led to them. [The manual](../docs/performance.md) has today's figures, and its hardware and commands apply. [Earlier figures](earlier-figures.md) has the commits and the targets.
+These cases were last measured in full on releases 0.2.0 to 0.5.0, or on builds that led to them. [The manual](figures-of-0.6.0.md) has today's figures, and its hardware and commands apply. [Earlier figures](earlier-figures.md) has the commits and the targets.
 
 ## Kestrel's shape
 
-Release 0.4.0. [`catena bench kestrel --lasting-saves`](../docs/benchmarks.md#kestrels-shape) runs gets, saves and logins beside the trades, on players of 75 KB and three nodes of 4 cores. A rate *holds* if trades and gets keep a p99 of 10 ms, and saves and logins 50 ms: over the whole run on a disk, and in every 10 s with the files in memory. The command is `scripts/kestrel.sh FOLDER DURATION RATE`, with the load on cores 12 to 15. No call failed in these runs.
+Release 0.4.0. [`catena bench kestrel --lasting-saves`](../internal/cli/bench/README.md#kestrels-shape) runs gets, saves and logins beside the trades, on players of 75 KB and three nodes of 4 cores. A rate *holds* if trades and gets keep a p99 of 10 ms, and saves and logins 50 ms: over the whole run on a disk, and in every 10 s with the files in memory. The command is `scripts/kestrel.sh FOLDER DURATION RATE`, with the load on cores 12 to 15. No call failed in these runs.
 
 | Machine and files | Run | Trades' p99, and its worst 10 s, ms | A bare sync's p99 | CPU µs a trade |
 |---|---|---|---|---|
@@ -84,7 +84,7 @@ Release 0.2.0, with `NODE_CORES=4`: three runs each in turn, 4 s at the peak. Th
 
 Bare Pebble with sync on four cores does 68,000 trades/s (`DRIVER_CORES=0-3 peers/run.sh pebble 1 8,1,1024,0`). Three replicas do 13 times that.
 
-**[One shard](../docs/performance.md#one-shard) now does half of that,** and under half of those gets. The loss seems older than release 0.5.0. In a profile, the fair backlog took about half of a hot get's CPU, and regrowing its ring whenever it has emptied a fifth. It took 15% of a hot trade's, whose other costs were spread evenly. In two runs each on a crowded machine, a node with one replica took these µs of CPU:
+**[One shard](figures-of-0.6.0.md#one-shard) now does half of that,** and under half of those gets. The loss seems older than release 0.5.0. In a profile, the fair backlog took about half of a hot get's CPU, and regrowing its ring whenever it has emptied a fifth. It took 15% of a hot trade's, whose other costs were spread evenly. In two runs each on a crowded machine, a node with one replica took these µs of CPU:
 
 | Release | A trade | A get |
 |---|---|---|
@@ -166,7 +166,7 @@ Release 0.3.0. One partition of 19-byte keys with 16-byte values was read by one
 
 ## A quiet partition beside a busy one
 
-Both are on one shard of three nodes. The table gives the p99 of the quiet one's trades and reads in ms, from single runs of 3 s on 16 cores with the files in memory. [Fair shares](../docs/node.md#fair-shares) explains the mechanism.
+Both are on one shard of three nodes. The table gives the p99 of the quiet one's trades and reads in ms, from single runs of 3 s on 16 cores with the files in memory. [Fair shares](../internal/node/README.md#fair-shares) explains the mechanism.
 
 ```sh
 go test ./internal/check/shares -run '^$' -bench . -benchtime 1x -duration 3s

@@ -102,7 +102,7 @@ It began at d656e1be, which CI had refused for [a test that failed now and then]
 | `scripts/upgrade.sh` from 0.6.0, part `plain`, at 410155ce | Passes |
 | 300,000 new seeds, at d656e1be | 27 fail. Four are faults of the model. The others are of three kinds in the product: a late `forget-ids`, which is fixed, and two that are known issues |
 
-[Performance](../docs/performance.md#since-release-060) has the cost at a481f925, and with `--cross` at 492347cb. Only the third pair had a quiet host. By interpolation it gives about 108,000 trades/s at a p99 of 10 ms, against 130,000 for 0.6.0. The peer was not run.
+[Performance](figures-of-0.6.0.md#since-release-060) has the cost at a481f925, and with `--cross` at 492347cb. Only the third pair had a quiet host. By interpolation it gives about 108,000 trades/s at a p99 of 10 ms, against 130,000 for 0.6.0. The peer was not run.
 
 ### Decisions
 

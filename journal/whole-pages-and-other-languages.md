@@ -52,4 +52,4 @@ It is `INVALID` in JSON and gRPC, and unknown in the clients. Both are true. A n
 
 ## Erasure
 
-After the guide's "one delete", the feed and a peek at an ID both gave the player's address. 100 s after `forget-ids` and `feed --off`, a table still had it. No code bounds that time, so [the manual](../docs/erasure.md) lists each place and says so.
+After the guide's "one delete", the feed and a peek at an ID both gave the player's address. 100 s after `forget-ids` and `feed --off`, a table still had it. No code bounds that time, so [the manual](../docs/build/erasure.md) lists each place and says so.

@@ -4,7 +4,7 @@
   scripts/crowd.py RATE[,RATE...] [FLAGS OF BENCH]
 
 It needs 32 quiet cores and 60 GB of memory. Settings: TIME (10s, of a step), and those of wide.sh, such as CATENA.
-docs/benchmarks.md says when a rate holds.
+internal/cli/bench/README.md says when a rate holds.
 """
 import json
 import os

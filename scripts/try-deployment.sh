@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Follows docs/deployment.md on hosts that are network namespaces, under load. It needs root.
+# Follows docs/operate/deployment.md on hosts that are network namespaces, under load. It needs root.
 #
 #   scripts/try-deployment.sh PROGRAM [TRADES-A-SECOND]
 #

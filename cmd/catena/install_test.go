@@ -35,10 +35,10 @@ func (s shell) tool(dir string, env []string, program string, args ...string) st
 
 // checkLinks demands that the manual in a folder has every file that it links to.
 func (s shell) checkLinks(dir string) {
-	pages, err := filepath.Glob(filepath.Join(dir, "docs", "*.md"))
+	pages, err := filepath.Glob(filepath.Join(dir, "docs", "*", "*.md"))
 	s.must(err)
 	link := regexp.MustCompile(`\B\[[^\]]*\]\(([\w./-]+)[#)]`)
-	for _, page := range append(pages, filepath.Join(dir, "README.md"), filepath.Join(dir, "CHANGELOG.md")) {
+	for _, page := range append(pages, filepath.Join(dir, "docs", "README.md"), filepath.Join(dir, "README.md"), filepath.Join(dir, "CHANGELOG.md")) {
 		for _, found := range link.FindAllStringSubmatch(s.contents(page), -1) {
 			if _, err := os.Stat(filepath.Join(filepath.Dir(page), found[1])); err != nil {
 				s.Errorf("a link in %s: %v", filepath.Base(page), err)
@@ -58,7 +58,7 @@ func TestInstalledProgramsRunOutsideTheCheckout(t *testing.T) {
 	name := "catena-linux-" + runtime.GOARCH
 	s.tool(dir, nil, "sha256sum", "--check", "SHA256SUMS")
 	s.tool(dir, nil, "tar", "-xzf", name+".tar.gz")
-	for _, file := range []string{"README.md", "docs/api.md", "proto/catena/v1/catena.proto", "deploy/dashboard.json"} {
+	for _, file := range []string{"README.md", "docs/build/api.md", "proto/catena/v1/catena.proto", "deploy/dashboard.json"} {
 		if s.contents(filepath.Join(dir, name, file)) != s.contents("../../"+file) {
 			t.Errorf("the release has another %s", file)
 		}

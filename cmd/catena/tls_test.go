@@ -246,7 +246,7 @@ func TestATLSClientIsToldThatAServerIsPlain(t *testing.T) {
 	s.as(own, transport.Admin).fails(failure, "the server does not use TLS", "status")
 }
 
-// The steps are those of docs/security.md.
+// The steps are those of docs/operate/security.md.
 func TestTheCAIsReplacedWithoutARestart(t *testing.T) {
 	testcluster.Long(t)
 	c := tlsCluster(t)

@@ -37,7 +37,7 @@ func TestTheGuideShowsThisCode(t *testing.T) {
 	for _, file := range files {
 		code += read(file)
 	}
-	blocks := regexp.MustCompile("(?s)```go\n(.*?)```").FindAllStringSubmatch(read("../../docs/modelling.md"), -1)
+	blocks := regexp.MustCompile("(?s)```go\n(.*?)```").FindAllStringSubmatch(read("../../docs/build/modelling.md"), -1)
 	for _, block := range blocks {
 		if !strings.Contains(code, block[1]) {
 			t.Errorf("the guide has other code:\n%s", block[1])

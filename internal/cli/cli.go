@@ -85,10 +85,8 @@ func hideServerFlags(k *kong.Kong) error {
 	})
 }
 
-// Main runs the command in args, and returns the exit code.
-func Main(ctx context.Context, args []string, console *Console) int {
-	console = &Console{In: console.In, Out: interruptibleWriter{ctx, console.Out}, Err: interruptibleWriter{ctx, console.Err}}
-	parser := kong.Must(new(commands), append(strictValues(),
+func newParser(ctx context.Context, console *Console) *kong.Kong {
+	return kong.Must(new(commands), append(strictValues(),
 		kong.Name("catena"),
 		kong.Description("Catena is a chain-replicated transactional key-value store. Start with `catena up`."),
 		kong.DefaultEnvars("CATENA"),
@@ -101,6 +99,12 @@ func Main(ctx context.Context, args []string, console *Console) int {
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(console),
 	)...)
+}
+
+// Main runs the command in args, and returns the exit code.
+func Main(ctx context.Context, args []string, console *Console) int {
+	console = &Console{In: console.In, Out: interruptibleWriter{ctx, console.Out}, Err: interruptibleWriter{ctx, console.Err}}
+	parser := newParser(ctx, console)
 	if couldAskForCompletion(args) {
 		kongplete.Complete(parser)
 	}

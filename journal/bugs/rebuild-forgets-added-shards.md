@@ -6,6 +6,6 @@
 
 **Fix.** Every folder stores the count, as it does the racks. That mends the first seed.
 
-In the second, no reporting node had ever been sent a map with the added shard. That is [a stated limit](../../docs/membership-rebuild.md#what-cannot-be-detected), and the model was wrong to count the forgotten shard as an owner: its first node to return halts the service, and the next rebuild puts it in doubt. The model now leaves it out until then. It still demands rising versions there, which the product cannot always give.
+In the second, no reporting node had ever been sent a map with the added shard. That is [a stated limit](../../internal/membership/RECOVERY.md#what-cannot-be-detected), and the model was wrong to count the forgotten shard as an owner: its first node to return halts the service, and the next rebuild puts it in doubt. The model now leaves it out until then. It still demands rising versions there, which the product cannot always give.
 
 **Test.** `TestARebuildLearnsOfAddedShardsFromANodeWithNoCopy`.

@@ -32,7 +32,7 @@ class Calls(unittest.TestCase):
 
     def test_the_manual(self) -> None:
         example = (PACKAGE / "examples/shop.py").read_text()
-        manual = (PACKAGE / "../../docs/python.md").read_text()
+        manual = (PACKAGE / "../../docs/build/python.md").read_text()
         first, *others = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
         self.assertEqual(first, example)
         # The later examples go on from the first, each with a client that is open.

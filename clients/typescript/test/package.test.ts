@@ -8,7 +8,7 @@ const read = (path: string) => readFileSync(join(packageRoot, path), "utf8").rep
 const shop = read("examples/shop.ts");
 
 test("the manual's examples are parts of the shop", () => {
-  const blocks = Array.from(read("../../docs/typescript.md").matchAll(/```ts\n(.*?)```/gs), ([, block = ""]) => block);
+  const blocks = Array.from(read("../../docs/build/typescript.md").matchAll(/```ts\n(.*?)```/gs), ([, block = ""]) => block);
   assert.notEqual(blocks.length, 0);
   for (const part of blocks.flatMap((block) => block.split("\n\n"))) assert.ok(shop.includes(part), part);
 });
@@ -22,7 +22,7 @@ test("another project installs the package, and compiles and runs the shop", asy
   await execute("npm", ["install", "--prefer-offline", "--no-audit", `./${archive.trim()}`], { cwd });
   const installed = join(cwd, "node_modules/@catena/client");
   const pages = readdirSync(installed, { recursive: true, encoding: "utf8" }).filter((file) => file.endsWith(".md"));
-  assert.ok(pages.includes("dist/docs/typescript.md"));
+  assert.ok(pages.includes("dist/docs/build/typescript.md"));
   for (const page of pages) {
     for (const [, target = ""] of readFileSync(join(installed, page), "utf8").matchAll(/\B\[[^\]]*\]\(([\w./-]+)[#)]/g)) {
       assert.ok(existsSync(join(installed, page, "..", target)), `${page} links to ${target}`);

@@ -14,6 +14,7 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/admin/monitor"
 	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/check/manual"
 	"example.com/catena/internal/check/testcluster"
 )
 
@@ -57,17 +58,13 @@ func (r *rig) checkMetrics() {
 		r.awaitRise(name)
 	}
 	metrics := r.await(r.metrics, `catena_cluster_shards{condition="whole"} 6`, `rack="<script>alert(\"1\")</script>"`)
-	rules, manual := r.file("../../../deploy/alerts.yml"), r.file("../../../docs/metrics.md")+r.file("../../../docs/monitoring.md")
+	manual.Generated(r.T, "../../../docs/reference/metrics.md", reference(metrics))
+	rules, pages := r.file("../../../deploy/alerts.yml"), r.file("../../../docs/operate/monitoring.md")+r.file("../../../docs/operate/capacity.md")
 	panels := strings.Join(dashboardQueries(r.T), "\n")
 	// The second group is the first label that a selector tests for equality.
-	for _, use := range regexp.MustCompile(`\b((?:catena|process)_\w+)(?:\{(\w+="\w+"))?`).FindAllStringSubmatch(rules+manual+panels, -1) {
+	for _, use := range regexp.MustCompile(`\b((?:catena|process)_\w+)(?:\{(\w+="\w+"))?`).FindAllStringSubmatch(rules+pages+panels, -1) {
 		if !regexp.MustCompile(`(?m)^(# TYPE )?` + use[1] + `[ {].*` + use[2]).MatchString(metrics) {
 			r.Errorf("the rules, the dashboard or the manual name %s, which no process exports", use[0])
-		}
-	}
-	for _, exported := range regexp.MustCompile(`# TYPE (catena_\w+)`).FindAllStringSubmatch(metrics, -1) {
-		if !strings.Contains(manual, "`"+exported[1]+"`") {
-			r.Errorf("the manual lacks %s", exported[1])
 		}
 	}
 }

@@ -24,7 +24,7 @@ import (
 	"example.com/catena/internal/storage/store/feed"
 )
 
-// An archive is full backups and all the feed's records in between. See docs/archive.md.
+// An archive is full backups and all the feed's records in between. See docs/operate/backup.md.
 //
 // Its entries are numbered from 1, and each is created once, after the files that it lists. So the newest
 // entry is all the state that a command needs, and of two commands only one can go on.

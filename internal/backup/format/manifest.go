@@ -23,7 +23,7 @@ import (
 	"example.com/catena/internal/storage/store/record"
 )
 
-// A format numbers the layout of the manifest and of the files. See docs/formats-backup.md.
+// A format numbers the layout of the manifest and of the files. See internal/backup/format/FORMAT.md.
 const (
 	// BlockFormat is that of the blocks which nodes send and take, and of a backup with one file for each shard.
 	BlockFormat = 2

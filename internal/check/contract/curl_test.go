@@ -56,7 +56,7 @@ func TestTheCurlExamples(t *testing.T) {
 	}
 	varying := regexp.MustCompile(`"(version|digest)":"[^"]*"`)
 	defaultAddress, program := regexp.MustCompile(`(localhost|127\.0\.0\.1):7400`), regexp.MustCompile(`^\S*catena `)
-	for _, page := range []string{"README.md", "docs/api.md"} {
+	for _, page := range []string{"README.md", "docs/build/api.md", "docs/build/http.md"} {
 		t.Run(page, func(t *testing.T) {
 			all := shellSteps(readText(t, "../../../"+page))
 			if !slices.ContainsFunc(all, func(s shellStep) bool { return strings.HasPrefix(s.command, "curl ") }) {

@@ -13,7 +13,7 @@ import (
 	"example.com/catena"
 )
 
-// The bodies of these functions are the Go examples of docs/api.md.
+// The bodies of these functions are the Go examples of docs/build/api.md and docs/build/go.md.
 
 func commitExample(ctx context.Context, out io.Writer) error {
 	client, err := catena.NewClient(address, nil)
@@ -100,7 +100,7 @@ func once(t *testing.T) {
 func TestTheGoExamples(t *testing.T) {
 	once(t)
 	source := strings.ReplaceAll(readText(t, "docs_test.go"), "\n\t", "\n")
-	for _, block := range regexp.MustCompile("(?s)```go\n(.*?)```").FindAllStringSubmatch(readText(t, "../../../docs/api.md"), -1) {
+	for _, block := range regexp.MustCompile("(?s)```go\n(.*?)```").FindAllStringSubmatch(readText(t, "../../../docs/build/api.md")+readText(t, "../../../docs/build/go.md"), -1) {
 		if !strings.Contains(source, block[1]) {
 			t.Errorf("this example is not tested:\n%s", block[1])
 		}

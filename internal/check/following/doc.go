@@ -1,2 +1,2 @@
-// Package following tests what docs/changes.md says, on clusters of real processes and through every interface.
+// Package following tests what docs/build/change-feed.md says, on clusters of real processes and through every interface.
 package following

@@ -12,7 +12,7 @@ import (
 	"example.com/catena"
 )
 
-// The body of this function is the example of docs/changes.md.
+// The body of this function is the example of docs/build/change-feed.md.
 func example(ctx context.Context, client *catena.Client, out io.Writer) error {
 	feed, err := client.Changes(ctx, catena.FromOldest(), &catena.FeedOptions{Partition: "realm-7"})
 	if err != nil {
@@ -33,7 +33,7 @@ func example(ctx context.Context, client *catena.Client, out io.Writer) error {
 
 func TestTheManualsExampleIsTheOneThatRuns(t *testing.T) {
 	words := func(text string) string { return strings.Join(strings.Fields(text), " ") }
-	block := regexp.MustCompile("(?s)```go(.*?)```").FindSubmatch(must(os.ReadFile("../../../docs/changes.md")))
+	block := regexp.MustCompile("(?s)```go(.*?)```").FindSubmatch(must(os.ReadFile("../../../docs/build/change-feed.md")))
 	if !strings.Contains(words(string(must(os.ReadFile("docs_test.go")))), words(string(block[1]))) {
 		t.Errorf("this file lacks %s", block[1])
 	}

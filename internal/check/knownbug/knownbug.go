@@ -1,6 +1,6 @@
 // Package knownbug marks the tests of bugs that are not fixed. Only tests import it.
 //
-// Each such bug is also among the README's known issues.
+// Each such bug is also among the manual's known issues.
 package knownbug
 
 import "testing"

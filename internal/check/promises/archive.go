@@ -57,7 +57,7 @@ func (l *workload) fillArchive() ([]*call, error) {
 }
 
 // flood gives one shard thousands of expiring IDs between two flushes, which
-// docs/formats-store.md says are stored apart from a trickle. It repeats some as they age.
+// internal/storage/store/FORMAT.md says are stored apart from a trickle. It repeats some as they age.
 func (w *worker) flood(ctx context.Context) {
 	p := w.partitions[hotPartitions+2*w.random.IntN(coldPartitions/2)] // one with receipts
 	var calls []*call

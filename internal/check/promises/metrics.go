@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// The series that the checker reads, as docs/metrics.md names them.
+// The series that the checker reads, as docs/reference/metrics.md names them.
 const (
 	diskReads     = "catena_disk_reads_total"
 	draftBytes    = `catena_disk_work_bytes_total{work="drafts"}`

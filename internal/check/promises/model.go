@@ -14,7 +14,7 @@ const receiptPrefix = "~receipt/"
 // unborn is the version of keys written by a transaction that was never given one.
 const unborn = math.MaxUint64
 
-// A state is one partition as docs/api.md describes it, in key order.
+// A state is one partition as docs/build/api.md describes it, in key order.
 type state []item
 
 func (s state) index(key string) int {

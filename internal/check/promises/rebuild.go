@@ -71,7 +71,7 @@ func (n *nemesis) discardKept() error {
 	return n.healed()
 }
 
-// rebuild repeats the command of docs/membership-rebuild.md until the nodes have reported and it
+// rebuild repeats the command of docs/operate/recovery.md until the nodes have reported and it
 // is accepted. The flag says what became of the absent ones.
 func (o *operator) rebuild(flag string, absent []*process) step {
 	command := []string{"rebuild-membership", "--nodes", fmt.Sprint(nodeCount), "--timeout", "3s"}

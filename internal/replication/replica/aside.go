@@ -96,7 +96,7 @@ func WriteAside(fs vfs.FS, dir string, shard cluster.ShardID, name string, entri
 	return durable.SyncDir(fs, dir)
 }
 
-// writeEntries follows docs/formats-log.md.
+// writeEntries follows internal/replication/wal/FORMAT.md.
 func writeEntries(w io.Writer, entries iter.Seq2[cluster.Entry, error]) error {
 	for e, err := range entries {
 		if err != nil {

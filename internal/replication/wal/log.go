@@ -3,7 +3,7 @@
 // Shards add records to a buffer. One writer, a task of the node's loops, takes the buffer as a
 // round, and makes it durable with one write and one sync while the next round
 // fills. One keeper goroutine prepares the next segment, and evicts the oldest
-// when the log is full. docs/formats-log.md describes the files.
+// when the log is full. internal/replication/wal/FORMAT.md describes the files.
 //
 // The invariants:
 //

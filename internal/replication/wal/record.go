@@ -59,7 +59,7 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// record is the unit of every log file. docs/formats-log.md has the layout.
+// record is the unit of every log file. internal/replication/wal/FORMAT.md has the layout.
 type record struct {
 	kind  kind
 	shard cluster.ShardID

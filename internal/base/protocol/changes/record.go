@@ -1,5 +1,5 @@
 // Package changes has the forms of the change feed that nodes and consumers share: a record, a
-// place in a shard's feed, and the question and the page that pass between them. See docs/changes.md.
+// place in a shard's feed, and the question and the page that pass between them. See docs/build/change-feed.md.
 //
 // Decoding allocates nothing but lists: what it returns points into the input.
 package changes

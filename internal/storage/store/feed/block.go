@@ -13,7 +13,7 @@ import (
 	"example.com/catena/internal/storage/store/disk"
 )
 
-// Space starts the key of every block. See docs/formats-store.md.
+// Space starts the key of every block. See internal/storage/store/FORMAT.md.
 const Space = disk.Apart + 1
 
 // End is past all blocks.

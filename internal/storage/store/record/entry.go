@@ -11,7 +11,7 @@ import (
 	"example.com/catena/internal/storage/store/ids"
 )
 
-// An entry's payload is empty, or a header and a list of records. See docs/formats-store.md.
+// An entry's payload is empty, or a header and a list of records. See internal/storage/store/FORMAT.md.
 
 // The first byte of a payload is its format.
 const (

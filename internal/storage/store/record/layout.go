@@ -11,7 +11,7 @@ import (
 	"example.com/catena/internal/storage/store/rows"
 )
 
-// The spaces of the database beside rows.Data, in the order of their keys. See docs/formats-store.md.
+// The spaces of the database beside rows.Data, in the order of their keys. See internal/storage/store/FORMAT.md.
 const (
 	// SpaceNamed has a row for each ID that a caller chose. Its value is the verdict.
 	SpaceNamed rows.Space = disk.MostlyNew

@@ -14,7 +14,7 @@ import (
 // Filter is a Bloom filter that puts all of a key's bits in one word. So a key
 // is hashed once for all layers, and a layer costs one load with no branch,
 // which lets the processor wait for all of them together. About one absent key in ninety passes.
-// See docs/formats-store.md.
+// See internal/storage/store/FORMAT.md.
 type Filter struct {
 	// OnlyFor, unless zero, leaves the filter empty unless the table's first key starts with that byte.
 	OnlyFor byte
