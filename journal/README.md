@@ -2,7 +2,7 @@
 
 Each entry is one design decision: the problem, the options with their numbers, and what failed. An entry tells how things stood when it was written. [The manual](../docs/README.md) says how they stand now.
 
-[bugs/](bugs) has a short file for each bug, named for its symptom.
+Each bug has a short file, and [their index](bugs/README.md) lists them by area and state.
 
 ## Start here
 

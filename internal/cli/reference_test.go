@@ -13,56 +13,53 @@ import (
 
 const referenceOpening = "# Commands and flags\n\n" +
 	"`catena COMMAND --help` prints the same texts. [The command line](command-line.md) explains values, variables and exit codes. " +
-	"A flag with a * can also come from a variable.\n"
+	"A flag with a † can also come from a variable.\n\n" +
+	"Every command that talks to a cluster takes these flags:\n"
 
 func TestTheReferenceOfCommandsIsCurrent(t *testing.T) {
 	leaves := newParser(t.Context(), &Console{}).Model.Leaves(true)
-	// A flag is listed once if many commands have it alike, and in full for each of the others.
-	users := map[string]int{}
-	for _, command := range leaves {
-		for _, row := range flagRows(command) {
-			users[row]++
-		}
-	}
-	var shared []string
-	for _, command := range leaves {
-		for _, row := range flagRows(command) {
-			if users[row] > 2 && !slices.Contains(shared, row) {
-				shared = append(shared, row)
-			}
-		}
-	}
-	page, group := referenceOpening+"\n## Shared flags\n"+flagTable(shared), ""
-	for _, command := range leaves {
+	// The command freeze has no flags of its own.
+	connecting := flagRows(leaves[slices.IndexFunc(leaves, func(n *kong.Node) bool { return n.Name == "freeze" })])
+	page, group := referenceOpening+flagTable(connecting), ""
+	rows := map[*kong.Node][]string{}
+	for i, command := range leaves {
 		if title := cmp.Or(command.ClosestGroup(), &kong.Group{Title: "Others"}).Title; title != group {
 			page, group = page+"\n## "+title+"\n", title
 		}
-		page += describeCommand(command, shared)
+		own := flagRows(command)
+		if len(without(connecting, own)) == 0 {
+			own = without(own, connecting)
+		}
+		rows[command] = own
+		page += "\n### catena " + command.Path() + "\n\n" + command.Help
+		// Many flags that an earlier command has alike are only named.
+		if j := slices.IndexFunc(leaves[:i], func(n *kong.Node) bool { return len(own)-len(without(own, rows[n])) > 6 }); j >= 0 {
+			rest := without(own, rows[leaves[j]])
+			var names []string
+			for _, row := range without(own, rest) {
+				names = append(names, "`"+strings.Split(row, "`")[1]+"`")
+			}
+			page += " It takes these flags as `catena " + leaves[j].Path() + "` does: " + strings.Join(names, ", ") + "."
+			own = rest
+		}
+		page += "\n" + flagTable(append(argumentRows(command), own...))
 	}
 	manual.Generated(t, "../../docs/reference/commands.md", page)
 }
 
-func describeCommand(command *kong.Node, shared []string) string {
-	var own, names []string
+func without(rows, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(rows), func(row string) bool { return slices.Contains(others, row) })
+}
+
+func argumentRows(command *kong.Node) (rows []string) {
 	for _, argument := range command.Positional {
 		name := strings.ToUpper(argument.Name)
 		if !argument.Required {
 			name = "[" + name + "]"
 		}
-		own = append(own, manual.Row("`"+name+"`", "", argument.Help))
+		rows = append(rows, manual.Row("`"+name+"`", argument.Default, argument.Help))
 	}
-	for _, row := range flagRows(command) {
-		if slices.Contains(shared, row) {
-			names = append(names, "`"+strings.Split(row, "`")[1]+"`")
-		} else {
-			own = append(own, row)
-		}
-	}
-	text := "\n### catena " + command.Path() + "\n\n" + command.Help
-	if len(names) > 0 {
-		text += " Shared flags: " + strings.Join(names, ", ") + "."
-	}
-	return text + "\n" + flagTable(own)
+	return rows
 }
 
 func flagRows(command *kong.Node) (rows []string) {
@@ -75,10 +72,16 @@ func flagRows(command *kong.Node) (rows []string) {
 			name = "`--[no-]" + flag.Name + "`"
 		}
 		if len(flag.Envs) > 0 {
-			name += ` \*`
+			name += "†"
 		}
-		if flag.Required {
+		switch {
+		case flag.Required && len(flag.Xor) > 0:
+			preset = "Give one of these"
+		case flag.Required:
 			preset = "Required"
+		case preset == "" && strings.IndexAny(flag.PlaceHolder, "0123456789") == 0:
+			// Such a flag must tell its default from the same value given, so the help has it as a placeholder.
+			preset = flag.PlaceHolder
 		}
 		rows = append(rows, manual.Row(name, preset, flag.Help))
 	}

@@ -1,5 +1,7 @@
 # A rebuild preferred an abandoned history
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of forced recoveries.
 
 **How it showed.** Two histories had gone on after rebuilds of different generations. A third rebuild took the higher number, and reads missed the running chain's writes.

@@ -1,5 +1,7 @@
 # `accept-loss` was taken with nothing lost, and stayed armed
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of the operator's tools.
 
 **How it showed.** It exited with 0 for a shard that only waited for a second node. At a later plain restart it opened the shard empty.

@@ -1,5 +1,7 @@
 # A kept copy was erased after one more fault
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of forced recoveries.
 
 **How it showed.** A flipped bit, or one boot on an empty volume, ended an alarm, and the only copy of acknowledged writes was dropped. If they were still in the log, there was no alarm at all.

@@ -1,5 +1,7 @@
 # A rebuild mixed two histories after all folders were rolled back
 
+Area: recovery. State: fixed with a limit.
+
 **Found by** the fixer of [the old service's epochs](old-service-reuses-epochs.md), who left it open.
 
 **How it showed.** On real processes: three members and three nodes are copied, go on to epoch 10, are rolled back, and go on to epoch 5. One node then starts on its later folder, and the service is rebuilt. The write of epoch 5 was gone from all replicas, with no alarm.

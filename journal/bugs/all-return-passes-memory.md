@@ -1,5 +1,7 @@
 # Small nodes passed their budget when all returned at once
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of the memory fixes.
 
 **How it showed.** Three nodes of 128 MiB had 100 shards and 300 callers with values of 399 kB. After a pause and a kill of all, 7 of 9 runs reached 130 to 134 MiB. Three more runs reached 133 to 136. With no fault the peak was 121.

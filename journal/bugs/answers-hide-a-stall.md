@@ -1,5 +1,7 @@
 # A sound shard's slow answers hid a stalled shard's reads
 
+Area: the gateway. State: fixed.
+
 **Found by** the model tester of the gateway's fixes. [Counting travel as life](slow-link-saves-give-way.md) had caused it an hour before.
 
 **How it showed.** With answers at 5 MB/s, a batch with one stalled read kept a 128 MiB node's overdraft while another caller loaded 500 kB again and again. A sound shard's save of 4 MiB was refused after 10 s.

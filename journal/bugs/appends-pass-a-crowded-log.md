@@ -1,5 +1,7 @@
 # Two ways past a crowded log could end a node
 
+Area: memory and overload. State: fixed.
+
 **Found by** models that read [the fix for stalled disks](backlog-exits.md).
 
 **How it showed.** Only in tests. No real node was brought to "more than 1 GiB is waiting for the disk" this way.

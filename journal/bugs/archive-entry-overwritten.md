@@ -1,5 +1,7 @@
 # A late upload replaced an entry of an archive
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, in release 0.6.0.
 
 **How it showed.** On a store that answers conditional writes with 501, the archive's command reported success, and nothing could be restored.

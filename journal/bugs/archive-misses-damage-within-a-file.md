@@ -1,5 +1,7 @@
 # The archiver missed damage that kept a file's size
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model that taught it to [notice lost files](archive-misses-lost-file.md). With one byte changed in a piece or a file of changes, the metric went on naming a time that no restore could reach.
 
 **Cause.** The audit compared only the sizes in a listing.

@@ -1,5 +1,7 @@
 # An archive that had lost a file was called restorable
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, in release 0.6.0.
 
 **How it showed.** After a file of changes or a piece was deleted, the command and its metric went on as before, and the restore failed.

@@ -1,5 +1,7 @@
 # An archive missed a refusal while the feed was off, and showed no gap
 
+Area: backups and archives. State: fixed.
+
 **Found by** the simulator's standby. It has not been shown on real processes.
 
 **How it showed.** The feed was turned off and on again while the archive did not read it. In between, a shard applied nothing, and refused one call with an expiring ID. The standby then lacked that outcome, so a retry could have run there. A cancellation is recorded in the same way.

@@ -1,5 +1,7 @@
 # An archive that was gone was called complete
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester who read the code, before any release had it.
 
 **How it showed.** With its folder moved away, `catena backup --follow` made the folders anew, and ended with "archived all up to" and exit code 0. Nothing there could be restored. It did not replace a deleted full backup either. A paused standby went on in a new archive in the same place.

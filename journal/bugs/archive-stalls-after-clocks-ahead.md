@@ -1,5 +1,7 @@
 # An archive stood still after the clocks were ahead
 
+Area: backups and archives. State: fixed with a limit.
+
 **Found by** a model that read the code, and shown by a model tester with injected clocks, in release 0.6.0.
 
 **How it showed.** Two members' clocks were two hours ahead for 5 s. A restore then exited with 0, and lacked all later writes.

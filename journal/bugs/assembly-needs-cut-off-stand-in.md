@@ -1,5 +1,7 @@
 # A chain stayed behind a cut for the sake of entries that never committed
 
+Area: recovery. State: fixed.
+
 **Found by** the simulator, in seed 2095020.
 
 **How it showed.** Cuts left two full members and a stand-in on one side, and four nodes with every committed write on the other. Two assemblies there failed, and the chain went on behind the cut, one member short.

@@ -1,5 +1,7 @@
 # An audit could condemn a sound database
 
+Area: storage. State: fixed.
+
 **Found by** the model tester of disks, by reading. It was never shown on real processes.
 
 **How it showed.** In a test that held a flush in its sync of the manifest, the audit returned "file unknown to the objstorage provider" as proof of damage.

@@ -1,5 +1,7 @@
 # Members built their state from their own flags
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the operator's tools.
 
 **How it showed.** Members that restarted without `--await-restore` opened a cluster empty that awaited its restore, or made running nodes refuse every map, so that no failover worked.

@@ -1,5 +1,7 @@
 # A restarted node gave its backing up while it waited for its chain
 
+Area: disk space. State: fixed.
+
 **Found by** the model tester of the core.
 
 **How it showed.** All nodes were killed with 80 MB unflushed, and one came back 20 s late while another program filled the disks. The two early ones deleted their backing. Their flushes then never fitted, and deletes freed nothing in 131 s.

@@ -1,5 +1,7 @@
 # On an ext4 that root had filled, a delete freed nothing behind a large flush
 
+Area: disk space. State: open.
+
 **Fixed for a few shards, and open for many.**
 
 **Found by** the model that made [the backing](stuck-flush-blocks-deletes.md), as a limit of that fix.

@@ -1,5 +1,7 @@
 # A stalled disk ended nodes with much memory
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of disks.
 
 **How it showed.** With `--memory 64GiB` and 600 shards, 400 values of 4 MiB during a stall ended up to all nodes: "more than 1 GiB is waiting for the disk".

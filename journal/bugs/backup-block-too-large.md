@@ -1,5 +1,7 @@
 # After an upgrade, a backup could succeed that no restore would load
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model tester of the tools, with no fault.
 
 **How it showed.** Under 0.4.0 a job gave 240,000 expiring IDs one time. After the upgrade, `backup` and `restore --check-only` exited with 0, and `restore` ended with "a block of 10951280 bytes is over the limit of 8388608".

@@ -1,5 +1,7 @@
 # A backup dropped the time of the earliest call
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model reviewer, and shown by a model tester.
 
 **How it showed.** Once the mark of a forgotten ID had ended, an attempt that was too old applied again in a restored cluster.

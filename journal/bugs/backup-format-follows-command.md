@@ -1,5 +1,7 @@
 # A backup had the command's format, not the nodes'
 
+Area: upgrades. State: fixed.
+
 **Found by** the model tester of the operator's tools, in the fix for blinded fingerprints.
 
 **How it showed.** A released `catena backup` copied an upgraded cluster and called the long fingerprints format 1. A released cluster restored that, and then answered 300 of 300 retries of applied orders as invalid. The new `restore` loaded format 2 into a released cluster with the same result. A backup by the new command before the upgrade had format 2, and so was no way back.

@@ -1,5 +1,7 @@
 # A command of another release backed up half a restore
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model tester of backups.
 
 **How it showed.** `backup` and `export` of 0.3.0 exited with 0 on a half-restored cluster of the next release, and the other way round.

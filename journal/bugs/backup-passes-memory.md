@@ -1,5 +1,7 @@
 # Backups and restores were outside the ledger
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of backups.
 
 **How it showed.** With `--parallel 96`, nodes of 128 MiB reached 172 MiB.

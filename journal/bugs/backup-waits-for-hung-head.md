@@ -1,5 +1,7 @@
 # A backup waited a minute for a hung head
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model tester of backups.
 
 **How it showed.** A backup of 3 s took 66 s when a head was paused during the copy.

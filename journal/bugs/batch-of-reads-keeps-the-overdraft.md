@@ -1,5 +1,7 @@
 # A batch of reads kept the overdraft while one of its shards stalled
 
+Area: the gateway. State: fixed.
+
 **Found by** the model tester of the gateway's fixes.
 
 **How it showed.** On a node of 256 MiB, one small batch read two values of 4 MB from a sound shard and one from a stalled shard. Another caller's read of 8 MB from the sound shard was refused after 10 s. The last release does the same.

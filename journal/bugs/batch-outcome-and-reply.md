@@ -1,5 +1,7 @@
 # A batch without room was unknown, and resolves overfilled a reply
 
+Area: the gateway. State: fixed.
+
 **Found by** reading.
 
 **How it showed.** `/v1/batch` answered 500 `UNKNOWN` with the words "nothing happened". A batch of 1,000 resolves, each of an outcome with 1,000 counters, had a reply of 23 MB in JSON, over the limit of 16 MiB.

@@ -1,5 +1,7 @@
 # A batch's reply passed 16 MiB
 
+Area: the gateway. State: fixed.
+
 **Found by** the model tester of the clients, and the model tester of overloads.
 
 **How it showed.** A client with the documented limit lost every answer of such a batch, also those of applied writes.

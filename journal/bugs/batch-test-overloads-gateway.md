@@ -1,5 +1,7 @@
 # A test of stalled batches overloaded its gateway
 
+Area: tests. State: fixed.
+
 **Found by** the full CI, under the race detector.
 
 **How it showed.** `TestAStalledShardLeavesMemoryForOtherRequests/batches` got "the node has no room", in about 4 of 10 runs on a crowded machine.

@@ -1,5 +1,7 @@
 # A leader that waited for its disk said that all was well
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the operator's tools.
 
 **How it showed.** With the leader and a follower out of space and two nodes dead, status said `ready`, and no page fired.

@@ -1,5 +1,7 @@
 # The Go client kept a dead connection behind a blocked write
 
+Area: clients. State: fixed.
+
 **Found by** the model tester of the clients.
 
 **How it showed.** Six players saved 1 MiB each with deadlines of 1.5 s, and their one connection went silent. In about half of the rounds every later save ended as retryable, and the client opened no new connection.

@@ -1,5 +1,7 @@
 # A web page could write to an insecure port
 
+Area: security. State: fixed.
+
 **Found by** the model tester of overloads.
 
 **How it showed.** With `--insecure`, a request with a rebound page's headers could commit and drain. A cross-site GET without `Sec-Fetch-Site` reached `/debug/`.

@@ -1,5 +1,7 @@
 # Busy shards were all flushed at once, every 40 s
 
+Area: storage. State: fixed.
+
 **Found by** a model that counted why drafts were cut.
 
 **How it showed.** On a node whose 15 shards each flushed every 4 s, all 15 flushed once more every 40 s. Each of those flushes cut half a draft off, which the disk had to discard.

@@ -1,5 +1,7 @@
 # An operator's call died with the node that it was given
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** the model tester of the operator's tools.
 
 **How it showed.** `drain` waited at a node while the service had no leader. The node died, and the command exited with "EOF".

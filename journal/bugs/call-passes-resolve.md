@@ -1,5 +1,7 @@
 # A call applied after a resolve had said that none could
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester of request IDs.
 
 **How it showed.** Within a minute of an earlier resolve or of `forget-ids`, a commit waited for a paused guest. A resolve said `TOO_OLD`, and then the commit applied.

@@ -1,5 +1,7 @@
 # An operator's call failed because the leader had just hung
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** the model tester of the operator's tools.
 
 **How it showed.** With the leader stopped by SIGSTOP, `drain` through a healthy node took 20 s and failed in three runs of four, although another member led after 2.5 s.

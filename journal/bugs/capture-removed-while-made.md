@@ -1,5 +1,7 @@
 # A backup made a closing copy look damaged
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model tester of the operator's tools.
 
 **How it showed.** A drain erased a head's copy during a backup, and the node logged that its sound database was damaged, which raises an alert.

@@ -1,5 +1,7 @@
 # "Caught up" lacked a guest's part whose range had just moved
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester, in 1 of 96,933 payments amid reshards, with no fault.
 
 **Cause.** A node looks for a shard's holds when a poll arrives, and reads pages later. A range that came in between brought a hold that the answer did not name, and the consumer took that page as its proof.

@@ -1,5 +1,7 @@
 # Under heavy loss, a chain moved to the rack that the leader hardly reached
 
+Area: failover and repair. State: open.
+
 **Found by** the author of [the first fix for such a loss](loss-between-two-racks.md), once. I then saw it in four runs of five, with 35% lost and the leader at first in the rack with one member.
 
 **How it showed.** Calls waited for 20 to 33 s, while a few shards were sealed again and again.

@@ -1,5 +1,7 @@
 # Two chains with no link between them could not trade
 
+Area: several partitions. State: fixed.
+
 **Found by** a model tester of [the fix for a head that is cut off](head-cut-from-another-chain.md).
 
 **How it showed.** All nine links between two chains were cut. A seventh node reached both, and the status said whole. Their trades ran out of time for as long as the cut lasted.

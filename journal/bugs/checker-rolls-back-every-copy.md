@@ -1,5 +1,7 @@
 # The promise checker took every copy of a shard away, and missed its keys
 
+Area: tests. State: fixed.
+
 **Found by** `TestPromisesHoldForLargeValues`, once, on a crowded machine.
 
 **How it showed.** After a forced recovery, a key "came back at version 0".

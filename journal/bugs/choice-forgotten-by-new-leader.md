@@ -1,5 +1,7 @@
 # A new leader, or a second rollback, undid a choice between two histories
 
+Area: recovery. State: fixed with a limit.
+
 **Found by** a model tester, in the fixes for [a rebuild's choice](rebuild-picks-closed-chain.md). In both cases the shard served the wrong history, and the other's writes were kept under an alarm.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # The clients' scans showed a sword twice or never
 
+Area: clients. State: fixed.
+
 **Found by** the model tester of defaults.
 
 **How it showed.** With no fault, 122 of 600 scans in Go and 376 of 600 in TypeScript, while one sword was traded.

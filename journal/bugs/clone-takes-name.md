@@ -1,5 +1,7 @@
 # Clones put live nodes out
 
+Area: recovery. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** Nodes started on copies of running nodes' folders, and took their names. With all three of a chain, reads gave old values and no alarm. A member's clone that advertised its address ran Raft in its seat.

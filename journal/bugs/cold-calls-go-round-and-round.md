@@ -1,5 +1,7 @@
 # A backlog of cold calls went to the disk again and again
 
+Area: storage. State: fixed.
+
 **Found by** the simulator's seeds 2010665, 2040334, 2045342 and 2073516, at a64b800a.
 
 **How it showed.** Hundreds of writes still waited a minute after the faults, on a whole chain. One had been run 54 times. Some that held their guests' keys got `HELD` after 5 s, so it first looked like a deadlock between partitions.

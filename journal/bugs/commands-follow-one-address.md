@@ -1,5 +1,7 @@
 # Backup and restore died with the node that they were given
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model tester of the operator's tools.
 
 **How it showed.** With the manual's `--cluster node1:7400`, both failed with "connection refused" when node1 died, although the shard had a new head within 100 ms.

@@ -1,5 +1,7 @@
 # Verify, backup and export never ended while a flush waited for space
 
+Area: disk space. State: fixed.
+
 **Found by** the model tester of the operator's tools, for `verify`. Backup and export then hung in the same state.
 
 **How it showed.** Another program filled one node's disk. Once the flushes had had their half of the reserve, the commands printed nothing more until there was space. The manual says that they fail with `no space left on device`.

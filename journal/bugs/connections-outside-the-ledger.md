@@ -1,5 +1,7 @@
 # Connections were outside the ledger
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model that fixed the gateway's memory, with more connections than the script for HTTP/2's buffers has.
 
 **How it showed.** A node of 256 MiB reached 296 with 3,500 busy gRPC connections. With full tables and caches, 4,000 callers took one of 128 MiB to 132 and 137 with streams, to 181 with half a frame of the Go client each, and to 247 with half of long headers.

@@ -1,5 +1,7 @@
 # The node with the last copy reached twice its budget while it was copied
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of the system at scale.
 
 **How it showed.** Two of three nodes of 128 MiB lost their disks. All 200 snapshots began at once, and the third node reached 252 MiB.

@@ -1,5 +1,7 @@
 # The copy that a refill advises lacked the IDs
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester. A refill left a moved range out, and advised `restore --partition P --as P`. That brought a payment back without its named ID, so a redelivery paid twice.
 
 **Cause.** Every copy took only keys.

@@ -1,5 +1,7 @@
 # `restore --partition --as` erased acknowledged keys
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, from a model's review of the code.
 
 **How it showed.** With no fault, a client's first write to the target was applied, the command exited with 0, and the key was gone. A full partition was also replaced while its own restore had it closed.

@@ -1,5 +1,7 @@
 # A copy was silent about an ID with another outcome
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** A retry reached the empty partition before its copy, and was refused. The copy brought the payment and said nothing, and the ID stayed refused.

@@ -1,5 +1,7 @@
 # The copy of a partition lacked its expiring IDs
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester, along with [the named IDs](copy-after-refill-lacks-ids.md). After `restore --partition P --as P`, which a refill advises, a retry within `--id-window` paid twice.
 
 **Cause.** The copy brought a commit's effects, and nothing of its expiring ID.

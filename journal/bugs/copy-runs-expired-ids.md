@@ -1,5 +1,7 @@
 # A partition's copy ran expired IDs again, in a longer window
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester. After `restore --partition P --as P` into a cluster with a longer `--id-window`, a retry that was too old in the source paid twice.
 
 **Cause.** The copy had a stand-in for each ID that the source still knew, and nothing for those behind its edge.

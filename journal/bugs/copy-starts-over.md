@@ -1,5 +1,7 @@
 # A copy began at zero after each short stall
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the system at scale.
 
 **How it showed.** With a 2 s stall every 35 s, a copy of 5 GB was begun five times in 150 s, and never ended.

@@ -1,5 +1,7 @@
 # A test could not copy a running node's folder
 
+Area: tests. State: fixed.
+
 **Found by** the full CI, once, on a crowded machine.
 
 **How it showed.** `TestNoGuardFromALostHistoryHolds` failed in its set-up: "open identity-copy.tmp: no such file or directory".

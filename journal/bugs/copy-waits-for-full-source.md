@@ -1,5 +1,7 @@
 # A joiner waited for ever for a source that was never ready
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of disks. It came in with [the fix for copies that started over](copy-starts-over.md).
 
 **How it showed.** The tail's flush found no space, and another member lost its folder. After 90 s the joiner had 0 bytes, although the head was healthy.

@@ -1,5 +1,7 @@
 # The credit refused loads that a chain could carry
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester who checked clients' records, and the model tester of scale.
 
 **How it showed.** Half of a light load was refused while a chain's time varied, and all of it after one pause on a chain that had become slower.

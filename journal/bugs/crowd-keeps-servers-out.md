@@ -1,5 +1,7 @@
 # A crowd at a full port kept servers out
 
+Area: security. State: open.
+
 **Found by** the second reader of [the fix for connections' memory](connections-outside-the-ledger.md), which caused it. The tester of the clients found the last part.
 
 **How it showed.** With 4,000 gRPC callers in TLS, a node of 128 MiB served none in five of seven runs of 13 s on busy cores: its gateway could not connect to the node itself. 1,000 silent sockets delayed a server's connection by 1.5 s. And a node of 256 MiB took 516 Go clients in TLS where it has room for 1,250.

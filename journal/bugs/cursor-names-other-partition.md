@@ -1,5 +1,7 @@
 # A snapshot's cursor had the name of another game's partition
 
+Area: security. State: fixed.
+
 **Found by** a model tester. A reader of `game-a/` went on from the cursor alone, and the next one had `game-b/user62@mail.examplf` in it.
 
 **Cause.** My fix for cursors that pass a denied partition had such a snapshot walk all partitions, to find the one with the cursor's hash. A page could end at any of them.

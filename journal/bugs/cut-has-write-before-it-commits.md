@@ -1,5 +1,7 @@
 # An export had a state that the cluster never had
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, in release 0.6.0.
 
 **How it showed.** A write X waited for a stalled disk while an export began. W was then acknowledged on another shard, and a read after that lacked X. The export had X and lacked W.

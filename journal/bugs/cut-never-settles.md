@@ -1,5 +1,7 @@
 # A dead path between two racks stalled every shard again and again
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the chains.
 
 **How it showed.** Writes were stalled for 60% of the time, with over 200 epochs in 50 s, for as long as the cut lasted.

@@ -1,5 +1,7 @@
 # A leader whose rack flapped declared the sound racks down
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the fault scenarios.
 
 **How it showed.** In each of three series of flaps all nine nodes of the other racks were declared down, and chains waited 5 to 8 s.

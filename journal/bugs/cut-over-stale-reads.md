@@ -1,5 +1,7 @@
 # The cut-over left the old cluster answering stale reads
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** the model tester of forced recoveries.
 
 **How it showed.** After the documented steps the new cluster took a write, and the old one answered a read with the value before it.

@@ -1,5 +1,7 @@
 # A table that was cut short ended the node
 
+Area: storage. State: fixed.
+
 **Found by** the model tester of disks.
 
 **How it showed.** An open table was cut to half. The next read ended the process with `EOF`, and the client's retry ended the next such node.

@@ -1,5 +1,7 @@
 # One damaged file barred a whole archive
 
+Area: backups and archives. State: fixed.
+
 **Found by** reading, and listed as open.
 
 **How it showed.** With `archive.json` damaged or lost, no command opened the archive. One changed letter of its ID made it another archive to its standby.

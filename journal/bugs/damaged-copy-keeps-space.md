@@ -1,5 +1,7 @@
 # A damaged copy kept the space that its replacement needed
 
+Area: disk space. State: fixed with a limit.
+
 **Found by** a model's trial of [old records on storage](../storage-records.md).
 
 **How it showed.** A shard of 201 MiB had a broken table on a node with about 150 MiB free, and there was no spare node. Status said that the node had no room for a copy, and the shard stayed at two copies until space was added.

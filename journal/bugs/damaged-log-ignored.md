@@ -1,5 +1,7 @@
 # A recovery ignored a damaged replica's log
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of disks.
 
 **How it showed.** A replica had lost one table, and its log had 50 later writes. The shard was served from an older copy, and the log was dropped.

@@ -1,5 +1,7 @@
 # A dead link between two chains stopped their trades
 
+Area: several partitions. State: fixed.
+
 **Found by** the model testers of the core and of the clients, each by itself.
 
 **How it showed.** Two chains shared no node. After their open connections went dead, no trade between them applied for 120 s, though new connections worked. With only the heads cut off from each other, trades took 2 s, 16 of 2,706 failed, and so did most local writes of a credited key. The status said whole.

@@ -1,5 +1,7 @@
 # One dead link made a node fail all JSON writes for a shard
 
+Area: the gateway. State: fixed.
+
 **Found by** a model tester of the clients.
 
 **How it showed.** The link between a node and the head of another chain dropped all packets. Writes through that node failed after 10 s for as long as that lasted, and the node stayed ready.

@@ -1,5 +1,7 @@
 # A deleted key's name stayed on disk until its deadline
 
+Area: storage. State: fixed.
+
 **Found by** the model that built deadlines, as a limit of that design.
 
 **How it showed.** A key with a lifetime of 1,000 hours was deleted, and the index of deadlines still had its name. The same held for a cleared partition, whose index kept its space.

@@ -1,5 +1,7 @@
 # Gateways guessed their detour for half a minute
 
+Area: the gateway. State: fixed.
+
 **Found by** a model tester of cuts.
 
 **How it showed.** After a steady cut between two racks of three, JSON writes at their nodes failed or waited for up to 30 s, although every chain had mended.

@@ -1,5 +1,7 @@
 # The order to discard never lapsed
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of forced recoveries.
 
 **How it showed.** `discard` was given for a node that was down. Much later its copy had become the last, status asked for it, and the node erased it at its start.

@@ -1,5 +1,7 @@
 # The scenario `disk-full` took a replay for a refused write's effect
 
+Area: tests. State: fixed.
+
 **Found by** the full CI, at a load of about 200 on 32 cores.
 
 **How it showed.** The trial `other-program` failed once with "a write that was turned away had taken effect". Its history was linearizable and its audit right. Its folders were gone with the test.

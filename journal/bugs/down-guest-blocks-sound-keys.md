@@ -1,5 +1,7 @@
 # A guest that was down made a key of a sound shard unwritable
 
+Area: several partitions. State: fixed.
+
 **Found by** the model tester of calls over several partitions.
 
 **How it showed.** 200 callers named one key of a sound guest, and a shard that was down. Local writes to that key took 10 s, and some failed.

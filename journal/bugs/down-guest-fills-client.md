@@ -1,5 +1,7 @@
 # A guest that was down stopped a Go client's other calls to the home
 
+Area: several partitions. State: fixed.
+
 **Found by** the model tester of calls over several partitions.
 
 **How it showed.** 30% of a client's trades named a guest that was down. 20,871 of its 52,500 local trades failed, since its queue was full.

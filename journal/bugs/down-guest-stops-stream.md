@@ -1,5 +1,7 @@
 # Calls that waited for a guest stopped a whole gRPC stream
 
+Area: several partitions. State: fixed.
+
 **Found by** the model tester of clients.
 
 **How it showed.** With 2,500 trades a second that named a guest which was down, the stream's other calls waited for up to 6.7 s.

@@ -1,5 +1,7 @@
 # Large holds of a home that was down kept all large parts out of a shard
 
+Area: several partitions. State: fixed.
+
 **Found by** the model tester of calls over several partitions.
 
 **How it showed.** After three reads of 3 MiB had lost their home, no part of 100 KB got into their guest's shard.

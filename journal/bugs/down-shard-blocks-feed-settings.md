@@ -1,5 +1,7 @@
 # A shard that was down kept all others from new settings of the feed
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester of the archive and the feed, by reading. It was in no release.
 
 **How it showed.** With one shard down, `catena feed --off` changed no other.

@@ -1,5 +1,7 @@
 # A source that went down amid a copy blocked all other moves
 
+Area: resharding. State: fixed.
+
 **Found by** a model tester of the core.
 
 **How it showed.** `isolate` moved nothing between sound shards, and named an unfinished copy from a dead one.

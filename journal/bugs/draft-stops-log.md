@@ -1,5 +1,7 @@
 # A draft that found no space stopped the whole log
 
+Area: disk space. State: fixed with a limit.
+
 **Found by** the model tester of disks.
 
 **How it showed.** A program of root's filled a default ext4 while saves of 50 kB were being written. The node waited for space with 31 of the reserve's 32 pieces unused, and deletes ended as unknown.

@@ -1,5 +1,7 @@
 # `drain` succeeded for the node with the only copy
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** the model tester of the operator's tools.
 
 **How it showed.** The shards were sealed. `drain` exited with 0 at once, and status said that the node could be removed.

@@ -1,5 +1,7 @@
 # A repair stopped for good if its only stand-in was being drained
 
+Area: failover and repair. State: fixed.
+
 **Found by** the project's own records, as a known limit, and then shown on real processes.
 
 **How it showed.** Of four nodes the spare one was drained, and a member died. The spare stood in and never filled its gap. The shard kept two full copies, and status said that the third would be rebuilt "after 0s".

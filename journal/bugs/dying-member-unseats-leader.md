@@ -1,5 +1,7 @@
 # A member that kept dying still unseated each leader, in two cases
 
+Area: failover and repair. State: fixed.
+
 **Found by** the authors of [two](restarting-member-stops-failover.md) [earlier](rolling-restart-strands-service.md) fixes, who left marked tests.
 
 **How it showed.** No leader lasted beside a member that died soon after each start, if its folder was empty each time, or if another member was down.

@@ -1,5 +1,7 @@
 # Emptied members reopen a closed chain
 
+Area: recovery. State: fixed.
+
 **Found by** a model tester of [the earlier fix](rebuild-picks-closed-chain.md).
 
 **How it showed.** A halted service closed a resumed chain. The operator emptied the members, as the manual advises, and rebuilt with the other history's nodes named as stopped. The closed chain served at once, without their writes.

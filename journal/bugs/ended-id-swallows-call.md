@@ -1,5 +1,7 @@
 # An ID that had ended still replayed
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** Behind a million expiring keys, a daily reward was a replay for 3 s after its ID had ended.

@@ -1,5 +1,7 @@
 # A head without clocks replays a name that has ended
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester. Release 0.6.0 has it too.
 
 **How it showed.** With members of 0.6.0, nodes restarted while they reached only the leader. All 72 new calls under names that had ended got the old outcome, and had no effect.

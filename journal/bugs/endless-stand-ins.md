@@ -1,5 +1,7 @@
 # Unreachable stand-ins were tried without end
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the chains.
 
 **How it showed.** With 2 of 24 nodes cut off from the rest, a shard took no call for two minutes, through 57 epochs that never opened.

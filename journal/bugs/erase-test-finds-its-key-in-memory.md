@@ -1,5 +1,7 @@
 # A test of erasing found its key in memory
 
+Area: tests. State: fixed.
+
 **Found by** the full CI, under the race detector.
 
 **How it showed.** `TestAnEraseAnswersTheCallsThatWaitForTheDisk` waited in vain for its read to need the disk, and then in 12 of 993 runs on crowded cores. The read had been answered, with the right value.

@@ -1,5 +1,7 @@
 # With the feed off, an admin could read erased values
 
+Area: security. State: fixed with a limit.
+
 **Found by** a model tester of the defaults.
 
 **How it showed.** A commit over two partitions stored a player's address. After it was deleted, `EachPart` still gave it, also after `feed --off`.

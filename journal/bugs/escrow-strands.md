@@ -1,5 +1,7 @@
 # The escrow example stranded a trade, and could destroy gold
 
+Area: clients. State: fixed.
+
 **Found by** the model tester of the clients.
 
 **How it showed.** If the buyer's stock key held bytes, the seller was paid and the last step was refused for good. The trade ID "gold" replaced and deleted the gold of a player named "escrow".

@@ -1,5 +1,7 @@
 # An exhausted node kept the space of a damaged copy
 
+Area: disk space. State: fixed with a limit.
+
 **Found by** a model that read [the fix for damaged copies](damaged-copy-keeps-space.md).
 
 **How it showed.** A node returned with a damaged copy of 80 MiB, of a shard that had been cleared since. Others had filled its disk, and its reserve was spent. With syncs of 100 ms it stayed `exhausted`, and the chain a member short. With fast syncs it recovered, since it asked for a copy before the service had heard of its disk.

@@ -1,5 +1,7 @@
 # The test of expired calls failed on a crowded machine
 
+Area: tests. State: fixed.
+
 **Found by** one full run of CI at a load of 300 to 450 on 32 cores.
 
 **How it showed.** `TestExpiredCallsDoNotHoldUpLiveOnes` found its live call refused as overloaded. With the race detector, on one core beside 15 busy loops, it failed 6 runs of 6.

@@ -1,5 +1,7 @@
 # An open connection outlasted its certificate
 
+Area: security. State: fixed.
+
 **Found by** the model tester of defaults.
 
 **How it showed.** A writer read and wrote 30 s after its certificate had ended.

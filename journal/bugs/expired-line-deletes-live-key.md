@@ -1,5 +1,7 @@
 # `import --overwrite` deleted a live key
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model tester of defaults.
 
 **How it showed.** A rented sword was exported, and then made permanent. An import after the old deadline said that it had imported the key, and the key was gone.

@@ -1,5 +1,7 @@
 # Import took a broken export for a whole one
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model tester of backups.
 
 **How it showed.** In 8 of 200 break points a killed export, or one with a full disk, ended at a line's end. An export that failed before its first line gave "imported 0 keys".

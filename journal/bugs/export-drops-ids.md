@@ -1,5 +1,7 @@
 # After an export and an import, payments applied twice
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** A plain export had no IDs. With `--ids`, an attempt of a forgotten ID still ran again.

@@ -1,5 +1,7 @@
 # An ID that was forgotten at level 1 applied again after an import
 
+Area: upgrades. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** A late attempt was too old in the source, and paid again in the target.

@@ -1,5 +1,7 @@
 # A sync that failed for want of space was repeated for ever
 
+Area: storage. State: fixed.
+
 **Found by** the model tester of disks.
 
 **How it showed.** One node's thin pool ran dry. It repeated its flush each second, its shard stopped, and status said that all was well.

@@ -1,5 +1,7 @@
 # A return to a lost history raised an alarm for writes from long before
 
+Area: recovery. State: fixed.
+
 **Found by** the simulator, at seed 3016, once [its check of alarms](../review-simulator-checks.md) was as strict as it can be.
 
 **How it showed.** A second recovery went back to the entries that the first had left out. A node then got an alarm for a write that an ordinary recovery had dropped epochs earlier, and that had never committed.

@@ -1,5 +1,7 @@
 # A returning node raises a false alarm after two recoveries
 
+Area: recovery. State: fixed.
+
 **Found by** the simulator, with seed 34000261, one of the 3,000 from 34000001.
 
 **How it shows.** The shard has the rifts after 2.154 and 36818.155. A node returns with entries up to 2.156, and keeps them under an alarm, which the simulator judges to be false.

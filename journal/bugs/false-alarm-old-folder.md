@@ -1,5 +1,7 @@
 # An old folder got a false alarm
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of chains, and that of the operator's tools.
 
 **How it showed.** A folder that was 16 or 128 epochs older than a forced recovery was said to have missing writes, and stayed out.

@@ -1,5 +1,7 @@
 # Exit codes that did not say what happened
 
+Area: commands and monitoring. State: fixed.
+
 | Seen | Cause | Fix |
 |---|---|---|
 | `put` wrote nothing and exited with 0 | The completion library takes over whenever `COMP_LINE` is set | It runs only with the arguments that a shell passes |

@@ -1,5 +1,7 @@
 # Consumers took a node far past its memory
 
+Area: memory and overload. State: fixed.
+
 **Found by** a model tester. 400 of them and one commit of 8 MB took a node of 1 GiB to 3.
 
 **Cause.** The gateway read an answer before it reserved memory for it.

@@ -1,5 +1,7 @@
 # A cursor file lagged far behind a slow reader
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester. A kill repeated the lines of 15 s.
 
 **Cause.** The command saved only between batches, which have up to 8 MiB.

@@ -1,5 +1,7 @@
 # A partition's cursor passed what its certificate could not read
 
+Area: security. State: fixed.
+
 **Found by** a model tester. The cursor of one partition was resumed under a certificate for others. That succeeded, and the right certificate then got none of five commits.
 
 **Cause.** A cursor has only the partition's hash, so the node filtered it as it does a wide feed.

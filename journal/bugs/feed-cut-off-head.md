@@ -1,5 +1,7 @@
 # A head that was cut off said for good that the feed was quiet
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester. Its consumers got empty batches and no error, while the shard took writes elsewhere.
 
 **Cause.** A place was confirmed only once. The consumer relied on a newer map, which it fetched from the same node.

@@ -1,5 +1,7 @@
 # The feed dropped the live values of a range that had moved
 
+Area: the change feed. State: fixed.
+
 **Found by** two model testers. After a reshard the feed omitted 158 of 400 values that nobody had replaced, and a restore from an archive emptied them.
 
 **Cause.** Below the floor of the values, the collector takes any value whose row no longer has it. That assumes that a later record replaces it. A move erases rows with no such record.

@@ -1,5 +1,7 @@
 # The feed dropped replaced values early
 
+Area: the change feed. State: fixed.
+
 **Found by** two model testers. A save older than `--keep-values` was omitted as soon as it was replaced. With `--keep 4h` and the default of 15 minutes, an archiver that was away for 16 lost saves.
 
 **Cause.** The floor of the values rose by the time of the write. The manual counted from the replacement, which nothing records, since a write does not read what it replaces.

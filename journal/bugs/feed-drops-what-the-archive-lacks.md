@@ -1,5 +1,7 @@
 # The feed dropped what the archive still lacked
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model that read the docs' caveats. An archiver was back well within the feed's `--keep`. If a shard had taken more than `--size` meanwhile, or a disk was short of room, those times could not be restored, and a standby could be stranded at a gap.
 
 **Cause.** No shard knew that it had an archive, so the floors rose for size and room over records that had no other copy.

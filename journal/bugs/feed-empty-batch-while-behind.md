@@ -1,5 +1,7 @@
 # An empty batch lacked a commit that had been acknowledged
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester, with no fault. A Go consumer behind a neighbour's 100 MB got 12 empty batches first. A TypeScript consumer that had been busy got seven, and only then its own write.
 
 **Cause.** An empty batch needed a proof from each shard since the batch before. That could come from a page which was behind, or from a poll that had been answered before the call. TypeScript also handed over all that its stream had gathered.

@@ -1,5 +1,7 @@
 # The feed mishandled three extremes
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester. A start an hour ahead began now. A page of zero bytes had 95 MiB in JSON. A counter that fell by over 2^63 was said to rise.
 
 **Cause.** A cursor can name only a version that exists. JSON spends six bytes on a control character. The difference wrapped around.

@@ -1,5 +1,7 @@
 # A feed from a time began with an earlier transaction
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester's record. With disks that stalled, a feed from the present gave a transaction of 2 s before.
 
 **Cause.** A start is a version, since a cursor holds no time. The shard took its last committed version, although entries with earlier times were on their way down the chain.

@@ -1,5 +1,7 @@
 # The feed had caught up without a guest's part
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester. 15 of 3,000 acknowledged payments were missing from a page with `caught_up`.
 
 **Cause.** A home answers before its guests apply, and the goal was the guest shard's newest version.

@@ -1,5 +1,7 @@
 # The feed could not follow a range through some moves
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester. After three reshards the oldest start was `REWOUND`. After a move and a forced recovery, or `open-lost-ranges`, it was `RETRYABLE` for good.
 
 **Cause.** A shard that had dropped a departure took a later arrival for it. A target went by versions to tell that a range was on its way, but a recovered source gives the range up again at a higher one. An opened range came from its own shard, so its start went round in a circle.

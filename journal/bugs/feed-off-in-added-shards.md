@@ -1,5 +1,7 @@
 # No archive could begin after a cancelled reshard
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester. `backup --follow` said that the feed was off.
 
 **Cause.** An added shard gets its feed with its first range, and the archiver asked for one in every shard.

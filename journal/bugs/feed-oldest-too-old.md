@@ -1,5 +1,7 @@
 # On a busy cluster the oldest start was always too old
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester. 48 of 48 tries failed.
 
 **Cause.** A place began exactly at the floor, which rose before its first page.

@@ -1,5 +1,7 @@
 # Pages of the feed left some shards out
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester. A paged snapshot ended as `TOO_OLD`, and beside a stalled chain, pages lacked 16 of 44 sound partitions.
 
 **Cause.** Each page has a new consumer, which began with the same shards and the quickest nodes. A node's answer waited 500 ms for a stalled shard, and the page only 100.

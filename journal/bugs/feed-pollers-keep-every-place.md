@@ -1,5 +1,7 @@
 # One host's consumers of the feed kept every place
 
+Area: security. State: fixed.
+
 **Found by** a model tester of the limits on connections.
 
 **How it showed.** With 512 open files, 140 long polls of one host shut another out: 20 of 20 commits got 503.

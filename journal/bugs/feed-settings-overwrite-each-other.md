@@ -1,5 +1,7 @@
 # Setting the feed undid other settings, and dropped the kept parts
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester, and the late step by a model's review. `feed --keep 8h` cut `--size` back to 8 GiB. Turning the feed on hid a split commit from `half-applied`. A late `--off` would have dropped a feed that had been turned on again.
 
 **Cause.** The command sent all settings with no condition, and one floor served both the parts and the whole feed.

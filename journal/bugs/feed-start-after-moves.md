@@ -1,5 +1,7 @@
 # A start of the feed failed for good after some series of moves
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # TypeScript's feed read the wrong cluster, missed a silent shard, and kept the process alive
 
+Area: clients. State: fixed.
+
 **Found by** a model tester. With one stray address, 38 of 60 consumers read another cluster. A process never exited after `next()` and `close()`.
 
 **Cause.** `follow` did not look at the dispute that calls look at. Any response reset its timeout, although one shard gave none. Its timer held the process while the caller had a batch.

@@ -1,5 +1,7 @@
 # The feed waited on connections that a firewall had forgotten
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester. The next commit came after 29 s, and with TLS had not after 100 s.
 
 **Cause.** A poll had 30 s, and the next took another dead connection from the pool.

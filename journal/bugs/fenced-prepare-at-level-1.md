@@ -1,5 +1,7 @@
 # A home sent a Prepare of level 2 to a guest of 0.6.0
 
+Area: upgrades. State: fixed.
+
 **Found by** a model tester of request IDs. No release has it.
 
 **How it showed.** During a rolling upgrade, a commit over two partitions under a forgotten name ended as `UNKNOWN` after 10 s.

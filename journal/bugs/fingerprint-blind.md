@@ -1,5 +1,7 @@
 # Eight chosen bytes hid a part of a body from its fingerprint
 
+Area: request IDs. State: fixed.
+
 **Found by** the model tester of transactions.
 
 **How it showed.** A commit stored a player's bytes and added to a counter. Another amount under the same ID came back as applied.

@@ -1,5 +1,7 @@
 # A first attempt came back as a replay
 
+Area: request IDs. State: fixed.
+
 **Found by** a run of `TestScripts` under the race detector.
 
 **How it showed.** A JSON commit that was sent once had `replay: true`.

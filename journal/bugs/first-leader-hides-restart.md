@@ -1,5 +1,7 @@
 # A restart of the whole service went unrecorded if its first leader died early
 
+Area: recovery. State: fixed.
+
 **Found by** the fixer of [the rollback of all folders](all-folders-rolled-back.md), who left it open.
 
 **How it showed.** With three members in one process: all restart, the first leader commits no change, and another member takes over. A chain that lacked a member then went on in the next epoch and the same era. Had the members been on older folders, a later history could have used that epoch and those versions. That is the state in which [writes were dropped](old-service-reuses-epochs.md). The window is a few milliseconds, and it was not hit on real processes.

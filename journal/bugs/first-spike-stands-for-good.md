@@ -1,5 +1,7 @@
 # A spike in a leader's first readings kept a new node from its share
 
+Area: failover and repair. State: fixed.
+
 **Found by** `TestANodeGetsItsShareAndAnotherRetiresWithoutCostingACopy`, which failed twice on a crowded machine. The new node stayed at 4 or 5 of its 6 replicas for three minutes.
 
 **Cause.** There were two.

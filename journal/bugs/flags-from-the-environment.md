@@ -1,5 +1,7 @@
 # A variable made `catena scan` show half a trade
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** the model tester of clients.
 
 **How it showed.** With `CATENA_CONSISTENT=false`, scans had a snapshot for each page and said nothing of it.

@@ -1,5 +1,7 @@
 # One failed request redid a replay's round
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** With 1 GET in 50 failing, a standby did not end its first round in 90 s and 6,400 requests.

@@ -1,5 +1,7 @@
 # A flapping rack passed for an overload
 
+Area: failover and repair. State: fixed.
+
 **Found by** a model tester of the chains and the membership service.
 
 **How it showed.** One rack of three was cut off for 1 s and back for 0.5 s, again and again. It kept its places, and calls waited for 18 to 52 s.

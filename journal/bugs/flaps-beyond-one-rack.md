@@ -1,5 +1,7 @@
 # Flaps beyond one rack passed for an overload
 
+Area: failover and repair. State: fixed.
+
 **Found by** a model tester of the [fix for one rack](flapping-rack-passes-for-overload.md), and by that fix's author.
 
 **How it showed.** The link between two racks of three flapped, and calls waited for up to 40 s. So did they when several racks flapped together. With three of nine nodes flapping, and no `--rack`, I saw 23 s.

@@ -1,5 +1,7 @@
 # Racks that flapped out of step passed for an overload
 
+Area: failover and repair. State: fixed.
+
 **Found by** a model tester of the [last fix for flaps](flaps-beyond-one-rack.md), whose author had also seen by reading that a flapping link between nodes without `--rack` could pass.
 
 **How it showed.** Two racks of five were each cut off for 1 s in every 1.5 s, half a turn apart. Calls waited for 38 s. With two racks of three in turns they waited for 16 to 18 s.

@@ -1,5 +1,7 @@
 # One flipped bit in a save dropped all later writes of its shard
 
+Area: storage. State: fixed.
+
 **Found by** the model tester of large values.
 
 **How it showed.** The last copy of a shard had one wrong bit in a save that had been sent ahead. After a restart the shard served 61 of 571 confirmed trades, with no alarm.

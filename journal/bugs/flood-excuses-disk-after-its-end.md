@@ -1,5 +1,7 @@
 # A flood excused a faulty disk for seconds after its end
 
+Area: failover and repair. State: fixed.
+
 **Found by** the author of [the rules for floods](../floods.md), in the planner's model.
 
 **How it showed.** A disk that stayed slow after a large flood kept its places for 6 s more.

@@ -1,5 +1,7 @@
 # A node acknowledged writes into a folder that was gone
 
+Area: storage. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** Each node's folder was removed in turn while it ran. `verify` and `wait` said that all was well, and after a restart nothing was left.

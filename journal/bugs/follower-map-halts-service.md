@@ -1,5 +1,7 @@
 # A follower's map halted a sound service
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of the core, in the fix that lets a node take its map from any process.
 
 **How it showed.** With nodes that were removed and not yet stopped, and a leader on busy cores, the service said that it was older than the nodes' folders. It repaired nothing more until a rebuild. No folder was lost or old.

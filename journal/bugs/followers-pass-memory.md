@@ -1,5 +1,7 @@
 # A follower that fell behind passed its memory
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of backups, as a restore that took a node of 128 MiB to 129. The project's records had the first cause as "an average, not a bound".
 
 **How it showed.** A restore of 400 MB into 96 shards with `--parallel 96`, on three nodes that shared three busy cores and a disk: one node reached 151 and 147 MiB in two runs, and the others 115.

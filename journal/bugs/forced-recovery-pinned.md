@@ -1,5 +1,7 @@
 # A forced recovery did not pass over an assembler that nobody reached
 
+Area: recovery. State: fixed.
+
 **Found by** reading, as a lead from [the fix for other recoveries](unreachable-last-member.md), and then shown in the simulator.
 
 **How it showed.** After a rebuild, `recover --without` or `accept-loss`, the node with the fullest copy could reach the service and none of its peers. It was chosen again at each seal, and the shard stayed down although the other nodes had every acknowledged write between them.

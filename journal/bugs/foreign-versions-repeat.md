@@ -1,5 +1,7 @@
 # Versions from another cluster were issued again
 
+Area: recovery. State: fixed.
+
 **Found by** a model tester. In both cases a guard that had seen a write of the old cluster held for another write in the new one.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # Writes were refused for 3 s after a full disk had space again
 
+Area: disk space. State: fixed.
+
 **Found by** the model that ran the [independent check](../independent-check.md), which left the cause open.
 
 **How it showed.** Writes got `DISK_FULL` for up to 3.1 s after space was freed. The manual says a second.

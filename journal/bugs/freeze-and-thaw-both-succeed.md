@@ -1,5 +1,7 @@
 # A freeze and a thaw both succeeded, and half a cluster was frozen
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** a model tester, in release 0.6.0.
 
 **How it showed.** Run at once, both exited with 0, and only some shards took writes.

@@ -1,5 +1,7 @@
 # `accept-loss` thawed a frozen shard
 
+Area: recovery. State: fixed with a limit.
+
 **Found by** a model tester.
 
 **How it showed.** A frozen shard lost all its disks. After `accept-loss` it took writes, while status said `last_frozen`. From a copy that ended with an earlier thaw, the service forgot the freeze too.

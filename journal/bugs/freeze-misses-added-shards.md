@@ -1,5 +1,7 @@
 # A freeze reported success while added shards took writes
 
+Area: resharding. State: fixed.
+
 **Found by** reading: the command froze the shards of the status with which it began.
 
 **How it showed.** If a reshard or a split moved a range to a new shard between that status and the freeze, the range stayed open.

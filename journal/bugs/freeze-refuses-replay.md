@@ -1,5 +1,7 @@
 # In a freeze, a repeat past its ID's deadline got no replay
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** It was `FROZEN`, although no ID ends in a freeze.

@@ -1,5 +1,7 @@
 # A full disk barred every rerun of a partition's restore
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** The disks filled midway. The feed gave way, so the archive had a gap, and the torn partition's restore was refused for good.

@@ -1,5 +1,7 @@
 # A small disk that had filled up had no free space left
 
+Area: disk space. State: fixed.
+
 **Seen:** once in the full checks, `disk-full` found two disks of 128 MiB at 99%. Nothing was lost.
 
 **Cause:** a sixth of the disk could be backing for changes that had been flushed, since its surplus lasted 15 s. Release 0.5.0 reached 95% so.

@@ -1,5 +1,7 @@
 # A test's disks were full for only a moment
 
+Area: tests. State: fixed.
+
 **Found by** a full run of CI on a crowded machine.
 
 **How it showed.** `TestADiskThatBecomesFullCollectsItsDeadSaves` waited in vain for status to say that all disks are full. The dead saves were gone by then.

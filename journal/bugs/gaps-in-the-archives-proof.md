@@ -1,5 +1,7 @@
 # Seven gaps that a test of the archive's fixes found
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester who tried to break those fixes. The first two were in release 0.6.0 too.
 
 | How it showed | Cause | Fix | Test |

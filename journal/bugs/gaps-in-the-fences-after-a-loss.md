@@ -1,5 +1,7 @@
 # The fences after a loss miss some calls, and bar others
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester of [the earlier fix](update-commits-again-after-loss.md), which brought the last two. The first three are closed by [the check that brings traces home](../traces-go-home.md), which replaced the time of the loss and these tests. The last is no bug: the guest has that commit's money.
 
 | How it showed | Cause | Test |

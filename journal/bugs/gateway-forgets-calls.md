@@ -1,5 +1,7 @@
 # A gateway that was short of memory forgot calls
 
+Area: the gateway. State: fixed.
+
 **Found by** the model tester of the clients.
 
 **How it showed.** A JSON read had no answer long after its deadline, and kept its memory.

@@ -1,5 +1,7 @@
 # Each busy gRPC connection took 1 MiB
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of overloads.
 
 **How it showed.** 600 streams on connections of their own took a node of 256 MiB to 700 MiB.

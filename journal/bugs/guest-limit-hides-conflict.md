@@ -1,5 +1,7 @@
 # A limit on a size hid a failed guard
 
+Area: several partitions. State: fixed.
+
 **Found by** the model tester of calls over several partitions.
 
 **How it showed.** An update whose guard had failed was `INVALID`, since the item that it moved had grown. So it did not read again.

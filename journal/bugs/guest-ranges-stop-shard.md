@@ -1,5 +1,7 @@
 # Calls with many ranges in a guest stopped its shard
 
+Area: several partitions. State: fixed.
+
 **Found by** the model tester of guards and stress.
 
 **How it showed.** 1,000 reads that each counted 1,000 prefixes in one guest kept all other partitions of its shard out for up to 45 s.

@@ -1,5 +1,7 @@
 # Large reads over several partitions passed the memory budget
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of guards and stress.
 
 **How it showed.** 200 callers each read 400 kB from 16 partitions. Nodes of 256 MiB reached 500, and answered about one read in 10 s.

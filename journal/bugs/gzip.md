@@ -1,5 +1,7 @@
 # An idle node refused most gzipped saves
 
+Area: the gateway. State: fixed.
+
 **Found by** the model tester of the clients, and the model tester of overloads.
 
 **How it showed.** Of 800 saves of 75 kB from 16 callers, about 500 found no room on a node of 1 GiB.

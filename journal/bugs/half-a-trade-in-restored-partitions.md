@@ -1,5 +1,7 @@
 # Partitions that were restored to one time had half of a trade
 
+Area: backups and archives. State: fixed.
+
 **Found by** reading the feed's times: a guest's part came 1 to 4 ms after its home's.
 
 **How it showed.** Seven partitions were copied with `restore --partition --as` from one backup, amid trades. They had 25 packs of 24. An archive at one time gave the like, while a restore of the whole cluster to that time had the trade whole. If the guest's shard is away, the span is as long as its outage, and the missing part was answered long before.

@@ -1,5 +1,7 @@
 # `half-applied` missed commits that the end of a torn restore had split
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** A partition's restore was killed, and `--as` with its own name opened it. A sword then existed twice, and `half-applied` said that every commit was whole. `reopen --empty` did the like.

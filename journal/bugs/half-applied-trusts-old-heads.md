@@ -1,5 +1,7 @@
 # In an upgrade, `half-applied` misjudged a restored partition
 
+Area: upgrades. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** Its verdict changed with each node that was upgraded.

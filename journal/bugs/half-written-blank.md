@@ -1,5 +1,7 @@
 # A file could take over the bytes of another
 
+Area: disk space. State: fixed.
+
 **Found by** the model tester of disks, by reading. It was never shown on real processes.
 
 **How it showed.** In a test, a file of 3 bytes came back with another file's content behind them.

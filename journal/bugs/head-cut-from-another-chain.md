@@ -1,5 +1,7 @@
 # A head that was cut off from another chain stopped their trades
 
+Area: several partitions. State: fixed.
+
 **Found by** a model tester of racks and links.
 
 **How it showed.** One head reached none of the three members of another chain. Its followers, the service and the clients reached all. Trades between the two shards ended as unknown for as long as the cut lasted, and the status said whole.

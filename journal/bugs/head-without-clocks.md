@@ -1,5 +1,7 @@
 # Keys never expired on a head that reached only one member
 
+Area: reads and expiry. State: fixed.
+
 **Found by** a model tester of request IDs and expiry.
 
 **How it showed.** A node restarted while it could reach only the leader of the membership service. On the shards that it headed, locks outlasted their deadlines for good, and writes with a lifetime failed. The status said whole.

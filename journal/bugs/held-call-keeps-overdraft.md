@@ -1,5 +1,7 @@
 # A call that waited for a held partition kept the overdraft of reads
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of the clients. The starving write was found by reading the code for the fix.
 
 **How it showed.** Eight moves of 4 MB waited behind a long commit. Meanwhile 12 of 179 large reads of other shards timed out after 10 s. Also, a commit with a named ID into the ranges of long commits waited for as long as those kept coming (in a test of the store only).

@@ -1,5 +1,7 @@
 # A node was held out of a chain on its last copy
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the chains.
 
 **How it showed.** After repeated cuts of one link and then a crash, a shard waited 27 s with two healthy nodes that reached each other.

@@ -1,5 +1,7 @@
 # One held partition closed a gateway to its shard's others
 
+Area: the gateway. State: fixed.
+
 **Found by** the model tester of the clients.
 
 **How it showed.** A long range condition held one partition, and a stream carried ten saves of 400 kB a second for it. 170 of 245 small writes to other partitions were refused. While other callers kept the shard answering, such a stream was not read at all.

@@ -1,5 +1,7 @@
 # One held partition kept a client's other partitions waiting
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of the clients, who also gave the refusals below as leads.
 
 **How it showed.** While a range condition held a partition with 20,000 trades a second, the same client's writes to another partition took 1.5 s. A second client's took 0.04 s.

@@ -1,5 +1,7 @@
 # A value of `-h` was reported as stored
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** the model tester of the clients, as a lead.
 
 **How it showed.** `catena put p k "$value"` with the value `-h` or `--help` printed the help, stored nothing and exited with 0.

@@ -1,5 +1,7 @@
 # The hint after an unknown outcome named another ID when pasted
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** the model tester of the clients, by reading.
 
 **How it showed.** An ID with `$` was printed in double quotes. A shell would expand it, and the repeated command would run under another ID.

@@ -1,5 +1,7 @@
 # A test of the cut failed on a head that was not ready
 
+Area: tests. State: fixed.
+
 **Found by** the full CI, once, on a crowded machine.
 
 **How it showed.** `TestBrokenHoldFailsTheCut` panicked at its first hold: "node3 is not the head of shard 0 now".

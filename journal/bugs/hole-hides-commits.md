@@ -1,5 +1,7 @@
 # A shard opened on old disks although a damaged log had later commits
 
+Area: recovery. State: fixed with a limit.
+
 **Found by** the model tester of the operator's tools.
 
 **How it showed.** On real processes, beyond f: after a power cut the head and the middle return from snapshots. The tail has its own folder, with one changed byte in the first of 40 later writes. The shard opened with no command, a read missed all 40 keys, and an applied ID ran again. The same happened after a rebuild, where release 0.4.0 had waited.

@@ -1,5 +1,7 @@
 # A host's name made every caller pass as a server
 
+Area: security. State: fixed.
+
 **Found by** the model tester of the gateway's fixes.
 
 **How it showed.** A node of 128 MiB in TLS was named `catena-server-1.example`, and had 4,000 callers. A probe that connects as a server got in 4 of 7 and 0 of 6 times. With the name `db1.example` it got in every time.

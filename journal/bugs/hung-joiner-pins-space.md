@@ -1,5 +1,7 @@
 # A hung joiner kept its source's deleted data on disk
 
+Area: disk space. State: fixed.
+
 **Found by** the model tester of the libraries, and that of the system at scale.
 
 **How it showed.** A joiner was stopped in the middle of a snapshot. Two minutes after all data was deleted, the source still had the files of its checkpoint.

@@ -1,5 +1,7 @@
 # Editing an ID could stop a head as the level rose
 
+Area: upgrades. State: fixed.
+
 **Found by** a model reviewer, by reading.
 
 **How it showed.** Only in a unit test, as a panic.

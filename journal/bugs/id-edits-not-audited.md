@@ -1,5 +1,7 @@
 # Forgetting and importing IDs left no line in the audit
 
+Area: security. State: fixed.
+
 **Found by** the model tester of guards.
 
 **How it showed.** `forget-ids` was logged only as an export, and an import of IDs not at all.

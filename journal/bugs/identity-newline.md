@@ -1,5 +1,7 @@
 # A flipped newline kept a node from starting
 
+Area: storage. State: fixed.
+
 **Found by** the model tester of disks.
 
 **How it showed.** With one bit of `identity` flipped, the node refused to start although `identity-copy` was sound.

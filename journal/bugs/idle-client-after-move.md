@@ -1,5 +1,7 @@
 # A Go client that was idle during a move never found its cluster again
 
+Area: clients. State: fixed.
+
 **Found by** the model tester of the operator's tools.
 
 **How it showed.** After all nodes had been replaced by the manual's steps, each call ended at an old address.

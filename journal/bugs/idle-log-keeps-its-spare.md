@@ -1,5 +1,7 @@
 # An idle log could stay at 21 MiB
 
+Area: disk space. State: fixed.
+
 **Found by** the model fixer of the calls, in a run of `TestAnIdleClusterGivesSpaceBack` with the race detector on three crowded cores.
 
 **How it showed.** Two minutes after the deletes a node still had 21 MiB of log, where the test allows 20.

@@ -1,5 +1,7 @@
 # Import changed invalid UTF-16
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model tester of backups.
 
 **How it showed.** Lone surrogates became U+FFFD, and two keys became one, with exit code 0.

@@ -1,5 +1,7 @@
 # Import left out a key that had a chosen twin
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model tester of the operator's tools, and at the same time by reading.
 
 **How it showed.** A file of three keys gave "imported 2 keys" and exit code 0.

@@ -1,5 +1,7 @@
 # `import --overwrite` gave equal keys new versions
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model tester of backups.
 
 **How it showed.** Guards on unchanged keys ended in conflicts after an import.

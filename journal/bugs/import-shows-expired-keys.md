@@ -1,5 +1,7 @@
 # An import showed keys that had expired
 
+Area: backups and archives. State: fixed.
+
 **Found by** scans beside an import of an old export, before any release had deadlines. One in 988 showed a key that had expired seconds before.
 
 An import puts each key with its line's deadline, even a past one. A scan has overdue keys deleted first, but not those written after it began, or it might never end. Such a key so came back for a moment.

@@ -1,5 +1,7 @@
 # An import took an outcome that was cut short
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** Every call with that ID was unknown for good.

@@ -1,5 +1,7 @@
 # A repair onto a nearly full node stopped the shard
 
+Area: disk space. State: fixed.
+
 **Found by** a trial, on real processes, of the records' open question whether such a repair loops.
 
 **How it showed.** A shard of 80 MiB lost a member, and the only spare had a disk of 100 MiB. Under 6 MiB/s of writes its log and its snapshot filled that. The shard then took no call, although two full members were well. No repair looped: disks of 100 to 230 MiB cost at most three epochs after the failover.

@@ -1,5 +1,7 @@
 # Bad JSON was applied, without its floor
 
+Area: the gateway. State: fixed.
+
 **Found by** the model tester of the clients.
 
 **How it showed.** `"add": -100e, "floor": null` took a counter below zero.

@@ -1,5 +1,7 @@
 # A seal did not ask a node that kept a copy
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of forced recoveries.
 
 **How it showed.** `accept-loss` started a shard empty, while a live node kept a whole copy under an alarm.

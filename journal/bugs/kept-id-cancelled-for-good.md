@@ -1,5 +1,7 @@
 # In TypeScript an ID never ended once its function had thrown
 
+Area: clients. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** A daily ID was free again in Go, and cancelled for good in TypeScript.

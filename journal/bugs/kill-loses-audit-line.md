@@ -1,5 +1,7 @@
 # A kill lost the audit's line of a call that had been answered
 
+Area: security. State: fixed with a limit.
+
 **Found by** a model that read [the fix for a blocked log](log-blocked.md), which caused it.
 
 **How it showed.** Each write to a node's log took 20 ms. The node was killed as soon as it had confirmed a `clear_partition`. In 6 of 6 runs the log had no line for that, and after the fix it had in all 6.

@@ -1,5 +1,7 @@
 # A legal gRPC call of 4 MiB was refused on a node of 256 MiB
 
+Area: the gateway. State: fixed.
+
 **Found by** a run of `TestScripts` under the race detector, whose nodes were then given 2 GiB.
 
 **How it showed.** One of four callers with the greatest requests got `unavailable`.

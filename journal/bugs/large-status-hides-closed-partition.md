@@ -1,5 +1,7 @@
 # The status of a large cluster hides a closed partition
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** a model that listed [every lock and its owner](../owners.md).
 
 **How it showed.** On 25 nodes, `restore --partition` was killed while its partition was closed. The partition refused all calls, and `catena status` had no finding.

@@ -1,5 +1,7 @@
 # A flood of large values now and then passed the budget
 
+Area: memory and overload. State: fixed with a limit.
+
 **Found by** the full CI, on a crowded machine.
 
 **How it showed.** In `TestAFloodOfTheGreatestValuesInJSON` one node had just over its 256 MiB. The others had 230.

@@ -1,5 +1,7 @@
 # A drain waited although its disk had been enlarged
 
+Area: disk space. State: fixed.
+
 **Found by** the simulator's seed 50069187, in a range that had not been run before.
 
 **How it showed.** A drain said "no other node has room … add space or a node". It went on saying so after a spare's disk had grown fivefold, for the 10 minutes that a miss is remembered.

@@ -1,5 +1,7 @@
 # Two seeds answered a write that a recovery had lost
 
+Area: tests. State: fixed.
+
 **Found by** a run of a million simulator seeds: 143943 and 790886, at 80ec400.
 
 **How it showed.** A head answered applied for a request that was no longer in the history.

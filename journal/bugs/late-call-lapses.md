@@ -1,5 +1,7 @@
 # A rebuild, or a recovery without a member, could take effect at any later time
 
+Area: recovery. State: fixed.
+
 **Found by** a model, reading the fix for late orders. It was not shown on processes.
 
 **Cause.** Other calls of an operator name the version of the map that they follow. These two come when the service has no map to go by. One that waited in a paused server could meet a later outage.

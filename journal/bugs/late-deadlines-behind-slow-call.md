@@ -1,5 +1,7 @@
 # Deadlines were late behind a slow call
 
+Area: clients. State: fixed.
+
 **Found by** the model tester of the clients, as a lead.
 
 **How it showed.** While one call was slow, others ended 40 ms after their deadlines. It would have been seconds, now that a call may take minutes.

@@ -1,5 +1,7 @@
 # A late erasure took a later refusal
 
+Area: request IDs. State: fixed.
+
 **Found by** the simulator, in the seeds 41149243, 41167213 and 41252294 of commit d656e1be.
 
 **How it showed.** `forget-ids` had listed a refusal or a cancellation from level 1. The name then got the same outcome anew, and a late attempt of the erasure took that one too.

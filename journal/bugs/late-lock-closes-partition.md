@@ -1,5 +1,7 @@
 # A late request closed a restored partition
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, from a model's review of the code.
 
 **How it showed.** The first request for the lock arrived after its retry had finished the restore. The partition stayed closed, with no command at work.

@@ -1,5 +1,7 @@
 # A late order erased the last copy
 
+Area: recovery. State: fixed.
+
 **Found by** a model tester of the default settings.
 
 **How it showed.** `discard` was accepted, and the order took 300 ms to reach its node. Both full copies were lost meanwhile. The node erased its copy, and 20 of 20 confirmed writes were gone. A paused node did so 10 s after the status had asked for that copy.

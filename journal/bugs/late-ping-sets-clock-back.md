@@ -1,5 +1,7 @@
 # A pause made keys expire late for as long as the service had no quorum
 
+Area: reads and expiry. State: fixed.
+
 **Found by** a model tester of the core.
 
 **How it showed.** Nodes were paused for 11 s, and two members were killed meanwhile. From then on locks of 1 s went about 10 s late.

@@ -1,5 +1,7 @@
 # A delayed accept-loss emptied a shard in a later outage
 
+Area: recovery. State: fixed.
+
 **Found by** a model tester of the operator's tools.
 
 **How it showed.** The first attempt of `accept-loss` was delayed, and the command's second succeeded. Later the shard's nodes lost power, with their disks intact, and the first attempt arrived. The shard opened empty, without 20 confirmed keys.

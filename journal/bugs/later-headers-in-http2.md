@@ -1,5 +1,7 @@
 # Later headers in HTTP/2 had no time limit
 
+Area: security. State: fixed.
+
 **Found by** the model that fixed [the other time limits](time-limits.md).
 
 **How it showed.** Half of a second request's headers kept a connection for the 5 min of an idle one, and for good beside an open stream.

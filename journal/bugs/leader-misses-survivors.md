@@ -1,5 +1,7 @@
 # A shard stopped because only the leader missed its survivors
 
+Area: failover and repair. State: fixed.
+
 **Found by** a model tester of the chains and the membership service.
 
 **How it showed.** The leader's links to two members of a chain were cut, and the third was killed. The shard took no write for the 60 s of the test, with nine spare nodes.

@@ -1,5 +1,7 @@
 # A leader that no node could reach stayed the leader
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the chains.
 
 **How it showed.** With the leader cut off from all nodes, but not from the members, nothing was repaired.

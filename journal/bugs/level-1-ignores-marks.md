@@ -1,5 +1,7 @@
 # A cluster of level 1 took marks that it does not heed
 
+Area: upgrades. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** After a restore from a cluster of level 2, a retry that had been too old paid twice.

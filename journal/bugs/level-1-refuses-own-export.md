@@ -1,5 +1,7 @@
 # At level 1 a cluster refused its own export
 
+Area: upgrades. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** After any `forget-ids` in the shard, `import` said that it needs level 2.

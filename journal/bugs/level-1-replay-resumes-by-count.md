@@ -1,5 +1,7 @@
 # Below level 2, a replay that staged nothing resumed by its count
 
+Area: upgrades. State: fixed.
+
 **Found by** a model tester, from reading, after it had shown the same for a standby's staged rounds. A restore stops amid a round. The archive loses that round's entries, and the archiver writes them anew. The restore then goes on, exits with 0, and lacks keys. A standby's first round and a refilled shard take the same path.
 
 **Cause.** The same records come in another order, and the shard skips as many as it had counted. The seal that shows this was left out below level 2, since the command of 0.6.0 takes it for a part of the entry's number.

@@ -1,5 +1,7 @@
 # A cluster of level 1 took holds and traces of level 2
 
+Area: upgrades. State: fixed.
+
 **Found by** two model testers.
 
 **How it showed.**

@@ -1,5 +1,7 @@
 # The check of limits failed when a chain changed under it
 
+Area: tests. State: fixed.
+
 **Found by** one full run of CI at a load of 300 to 450 on 32 cores.
 
 **How it showed.** In `TestPromisesHoldUnderFaults` a node was declared down during the check of limits, and an invalid commit ended as unknown. With six such checks at once on real processes, and a node paused for 2.5 s at a random moment, 6 of 60 failed so.

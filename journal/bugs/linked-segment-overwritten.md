@@ -1,5 +1,7 @@
 # Dead segments were written over under another hard link
 
+Area: storage. State: fixed.
+
 **Found by** the model tester of disks.
 
 **How it showed.** A stopped node's folder was copied with `cp -al`. The node ran on, and overwrote the copy's log.

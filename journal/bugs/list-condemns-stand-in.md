@@ -1,5 +1,7 @@
 # A lost list of databases condemned a stand-in
 
+Area: storage. State: fixed.
+
 **Found by** the model tester of disks.
 
 **How it showed.** A stand-in restarted without `shards/databases-1` and was called damaged. With f other disks harmed, the shard opened without 50 acknowledged writes that its log had.

@@ -1,5 +1,7 @@
 # A late lock closed a partition after `reopen`
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, in [the new lock](../partition-lock.md).
 
 **How it showed.** A restore was killed while its first step was delayed. `reopen` said that the partition was open, and the step then closed it.

@@ -1,5 +1,7 @@
 # A log that nobody read stopped shards
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** a model tester, before the fixes began.
 
 **How it showed.** With one node's standard error on a full pipe and another node dead, shards took no writes, and status said that they did.

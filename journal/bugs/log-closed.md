@@ -1,5 +1,7 @@
 # Servers died with the reader of their log
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** a model tester, before the fixes began.
 
 **How it showed.** After a log collector had gone, each process ended at its next line.

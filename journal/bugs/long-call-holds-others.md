@@ -1,5 +1,7 @@
 # A long range condition held up other partitions' writes
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of the clients, and the model tester of overloads.
 
 **How it showed.** Trades in other partitions fell to a fortieth, and their saves waited until the long commit had ended.

@@ -1,5 +1,7 @@
 # A long call stopped its shard's other partitions
 
+Area: memory and overload. State: fixed with a limit.
+
 **Found by** the model tester of the clients, for commits. For reads the project's records had it as "what is left unfair".
 
 **How it showed.** Three nodes had 512 MiB and one shard, which took 20 MB/s of saves. One call checked 120 ranges of 300,000 keys.

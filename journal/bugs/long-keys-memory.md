@@ -1,5 +1,7 @@
 # With long keys the tables' indexes grew past the budget
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of transactions.
 
 **How it showed.** With keys of 1 KiB, single gets took a node of 128 MiB to 245 MiB, and further with more data.

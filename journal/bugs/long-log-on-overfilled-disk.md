@@ -1,5 +1,7 @@
 # A long log never shrank on an overfilled disk
 
+Area: disk space. State: fixed with a limit.
+
 **Found by** a model tester of moves, on a simulated disk.
 
 **How it showed.** A log had grown to 409 MiB for an absent peer. Another program then took 64 MiB more than the disk had left. The node used up its reserve and refused all writes, although nearly all of its log was absorbed.

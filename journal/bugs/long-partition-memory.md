@@ -1,5 +1,7 @@
 # Long names of partitions tripled a node's memory
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of limits.
 
 **How it showed.** Commits of 8 kB to partitions with names of 1 KiB took nodes of 128 MiB to 400 MiB, for good.

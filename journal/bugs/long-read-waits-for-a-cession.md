@@ -1,5 +1,7 @@
 # A long read and a cession waited for each other
 
+Area: reads and expiry. State: fixed.
+
 **Found by** the simulator, in about one seed of 25,000.
 
 **How it showed.** A replica stayed stuck for good, with committed entries that it never applied.

@@ -1,5 +1,7 @@
 # Slow reads starved all writes to a guest's key
 
+Area: several partitions. State: fixed.
+
 **Found by** the model tester of the core.
 
 **How it showed.** With no fault, six callers made reads of a second that got one key of a guest. Every write to that key ended after 10 s.

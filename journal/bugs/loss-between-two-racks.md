@@ -1,5 +1,7 @@
 # Lost packets between two racks stopped shards
 
+Area: failover and repair. State: fixed.
+
 **Found by** the sweep for [a lossy rack](lossy-rack-keeps-leader.md).
 
 **How it showed.** Eight nodes stood in two racks. With 25% of the packets between those lost, calls waited for 3 to 8 s, and with 35% for 22 s.

@@ -1,5 +1,7 @@
 # A rack that lost packets kept the leader, and its places
 
+Area: failover and repair. State: fixed.
+
 **Found by** a model tester of the chains and the membership service.
 
 **How it showed.** The leader's rack lost 30% of its packets, and calls waited for 23 to 56 s.

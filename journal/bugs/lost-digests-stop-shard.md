@@ -1,5 +1,7 @@
 # A read that kept losing its digests still stopped its shard
 
+Area: reads and expiry. State: open.
+
 **Found by** the model tester of the clients, who tried to break [the fix for small guards](small-guards-restart.md).
 
 **How it showed.** A read had 120 overlapping guards of 300,000 keys, and each of its partition's saves also deleted a missing key in them. Another partition's trades waited for 2.1 s, the chain went through over 30 epochs in a minute, and the read was not answered.

@@ -1,5 +1,7 @@
 # A damaged entry spoiled the full backup after it
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, in release 0.6.0.
 
 **How it showed.** With one byte of entry N changed, no time after `full/N` could be restored.

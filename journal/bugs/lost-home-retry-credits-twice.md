@@ -1,5 +1,7 @@
 # After the loss of its home, a retry credited a guest twice
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** All disks of a commit's home were lost, and the operator ran `accept-loss`. The retry gave the guest 200 gems for 100.

@@ -1,5 +1,7 @@
 # A range without a shard raised no alert, and passed `verify`
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** a model that read the code. After a forced recovery only the status and `wait` knew that some partitions serve no call.
 
 **Cause.** The metrics and `verify` go shard by shard, and every shard was whole.

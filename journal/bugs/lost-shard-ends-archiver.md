@@ -1,5 +1,7 @@
 # A shard that `accept-loss` had emptied ended the archiver
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester. The command ended at each start with "an archive needs the change feed", so no shard was archived.
 
 **Cause.** The shard had lost the feed's settings with its data, and looked like one whose operator had turned it off.

@@ -1,5 +1,7 @@
 # A small commit of many moves copied all their values before it was found invalid
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of the clients.
 
 **How it showed.** A commit of 5 kB that renamed 110 values of 400 kB took the head to 153 MiB of 128. With 26 values of 4 MB it came to 279 of 256. It was rightly invalid.

@@ -1,5 +1,7 @@
 # Many commits over several partitions passed a node's memory
 
+Area: memory and overload. State: open.
+
 **Found by** a model tester.
 
 **How it showed.** 5,000 callers of commits over 16 partitions with names of 1 KiB took a node of 256 MiB to 349. Calls with 1,000 prefixes in a guest took it to 327.

@@ -1,5 +1,7 @@
 # Three ways past the mark of an ID
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** A call from a clock 3 s ahead got a replay, and its next attempt applied. A repeat was told to begin again if its ID had been erased and brought back. An ID used just after an erasure was kept for a minute too long.

@@ -1,5 +1,7 @@
 # A node passed its budget with cgo, or with many clients
 
+Area: memory and overload. State: fixed.
+
 **Found by** reading the project's own records.
 
 **How it showed.** With cgo a flood of 4 MiB values took nodes of 256 MiB to 275. A thousand clients with one save each took one to 272, and that test's budget had been doubled.

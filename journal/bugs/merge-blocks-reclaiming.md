@@ -1,5 +1,7 @@
 # On a filled disk, deleting everything freed nothing
 
+Area: disk space. State: fixed.
+
 **Found by** the model tester of the core.
 
 **How it showed.** Three nodes took 420 MB in values of 2 kB, and four small flushes. Another program filled their disks, and every key was deleted. Writes were still refused after 130 s. Release 0.4.0 does the same.

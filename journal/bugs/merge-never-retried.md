@@ -1,5 +1,7 @@
 # One second of a full disk stopped a shard for good
 
+Area: disk space. State: fixed.
+
 **Found by** the model tester of libraries' assumptions.
 
 **How it showed.** After a merge had found no space, writes stopped about 15 s later, with 10 GiB free. Status called the shard whole.

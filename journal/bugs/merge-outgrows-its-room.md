@@ -1,5 +1,7 @@
 # A merge could be larger than the room that was kept for it
 
+Area: disk space. State: fixed.
+
 **Found by** a model that checked an old assumption: that no merge writes over 2 GiB.
 
 **What Pebble bounds.** Below level 0 it widens a merge to at most 25 tables, which is 1,600 MiB here. It stops adding layers of level 0 at 500 MiB, but takes the first whatever its size, and all that this overlaps below. A compaction that is ordered to get space back takes every layer that overlaps its range. Up to five layers may wait without a merge, and one flush can have up to about 768 MiB.

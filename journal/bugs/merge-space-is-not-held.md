@@ -1,5 +1,7 @@
 # On a filled disk, deleting part of a shard frees nothing
 
+Area: disk space. State: open.
+
 **Open.**
 
 **Found by** the model that fixed [the same for deleting everything](merge-blocks-reclaiming.md).

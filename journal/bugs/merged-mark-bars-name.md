@@ -1,5 +1,7 @@
 # After a merge, a name was barred until the source's ID would have ended
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** Two realms had used one name. After an import, and the end of the target's ID, new calls were too old for a day.

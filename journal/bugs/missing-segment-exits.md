@@ -1,5 +1,7 @@
 # A missing dead segment ended the node
 
+Area: storage. State: fixed.
+
 **Found by** the model tester of disks.
 
 **How it showed.** An absorbed segment was removed under a running node, which exited when its log came round to it.

@@ -1,5 +1,7 @@
 # A mistyped reshard left the nodes over their memory for good
 
+Area: resharding. State: fixed.
+
 **Found by** a model tester of resharding.
 
 **How it showed.** After `reshard 2000` on three nodes, interrupted at once, idle nodes used 440 MiB of 256.

@@ -1,5 +1,7 @@
 # The store's model test waited for ever for memory that it held itself
 
+Area: tests. State: fixed.
+
 **Found by** the project's CI, which refused a hand-in for it.
 
 **How it showed.** The store's package ran into its limit of 40 minutes. Only the end of the dump was kept, so the test was not named. The first guess was a new test of full disks, whose loop has no deadline. The goroutines' numbers pointed at `TestAgainstModel`, which then hung in 2 of 7 runs of the package on crowded cores.

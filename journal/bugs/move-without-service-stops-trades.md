@@ -1,5 +1,7 @@
 # A move that ended without the service stopped trades between partitions
 
+Area: resharding. State: fixed.
+
 **Found by** the model tester of the core.
 
 **How it showed.** Two members died during a `reshard`. Commits in one partition applied, but 4 of 16 pairs ended as unknown.

@@ -1,5 +1,7 @@
 # Moves of large values kept the overdraft
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of overloads.
 
 **How it showed.** While six callers kept renaming values of 4 MB, large reads and puts of other shards timed out.

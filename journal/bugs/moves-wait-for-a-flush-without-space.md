@@ -1,5 +1,7 @@
 # Shards could not move off disks that another program kept full
 
+Area: disk space. State: fixed with a limit.
+
 **Found by** the model tester of the operator's tools, as a lead.
 
 **How it showed.** Another program took every free byte of all three nodes' disks, until their flushes waited for space. Three nodes were added, as status advised. After 90 s of a drain, all four copies were at 0 B. The tester once saw such copies hold up a healthy shard's repair; one more run did not repeat that.

@@ -1,5 +1,7 @@
 # A new copy repeated the last report of an erased one
 
+Area: recovery. State: fixed.
+
 **Found by** the simulator, in 3 of its first 2,000 seeds with freezes.
 
 **How it showed.** A node reported damage to a copy that it had only just begun.

@@ -1,5 +1,7 @@
 # A new disk is refused as a folder of an old release
 
+Area: upgrades. State: fixed.
+
 **Found by** a model tester. Release 0.6.0 has it too.
 
 **How it showed.** A node started on an empty disk, and later came back on that folder as it was just after its first map. The service refused it for good, as a folder of release 0.4.0 or earlier, and after a restart of all nodes its shards waited for it.

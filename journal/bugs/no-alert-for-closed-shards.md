@@ -1,5 +1,7 @@
 # No alert for shards that stay frozen or lack their restore
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** the model lead, reading the alert rules.
 
 **How it showed.** Not on real processes. A `freeze` or `restore` that is killed half way leaves shards that refuse writes. They count as whole, so no rule fired.

@@ -1,5 +1,7 @@
 # A checkpoint that ran out of inodes was called corrupt
 
+Area: disk space. State: fixed.
+
 **Found by** the model tester of disks.
 
 **How it showed.** On a tmpfs with no inode left, `backup` and `verify` failed with "pebble: corruption", and each node audited its healthy database.

@@ -1,5 +1,7 @@
 # A node that was away while all members were replaced never found the service again
 
+Area: failover and repair. State: fixed.
+
 **Found by** a lead in the project's notes, which was then shown on real processes.
 
 **How it showed.** A node was paused while `replace-member` moved the three members to new addresses. It woke, and stayed down until it was restarted with new flags, although the manual says that running nodes learn the addresses by themselves.

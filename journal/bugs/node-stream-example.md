@@ -1,5 +1,7 @@
 # The Node.js stream example hung on a silent node
 
+Area: clients. State: fixed.
+
 **Found by** the model tester of the clients.
 
 **How it showed.** With its node stopped, `stream.js` printed nothing and tried no other.

@@ -1,5 +1,7 @@
 # A note tore a line of the list that the promise checker read
 
+Area: tests. State: fixed.
+
 **Found by** a model reviewer, who gave `TestRestoresHaveTheStateOfTheirTime` its crashes back.
 
 **How it showed.** In 3 of 8 runs, the list of a partition's restore seemed to lack one write, always about the 24th.

@@ -1,5 +1,7 @@
 # A safety copy made a start delete the database
 
+Area: recovery. State: fixed.
+
 **Found by** a model tester of data folders.
 
 **How it showed.** Each node's `shards/0` got a copy of its database, named by the date. The next start deleted the copy and the database, and 0 of 41 keys were left.

@@ -1,5 +1,7 @@
 # An old chain ran on beside nodes that knew better
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of forced recoveries.
 
 **How it showed.** After a forced recovery a hung chain woke while the service had no quorum. It read stale data and answered applied, although it reached nodes with the newer map.

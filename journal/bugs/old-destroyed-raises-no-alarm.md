@@ -1,5 +1,7 @@
 # A node that release 0.2.0 took for destroyed dropped its writes after the upgrade
 
+Area: upgrades. State: fixed with a limit.
+
 **Found by** a fixer, as a lead.
 
 **How it showed.** On real processes, beyond f. Under release 0.2.0 two members return from snapshots, the third is declared destroyed, and the shard goes on without a write. After the upgrade the third starts with its folder. It rejoined and dropped the write's only record, with no alarm.

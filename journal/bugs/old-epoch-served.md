@@ -1,5 +1,7 @@
 # A copy from before the last open epoch was served
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of forced recoveries.
 
 **How it showed.** A snapshot from epoch 1 opened as whole, although the service had recorded that epoch 4 opened with that node in it.

@@ -1,5 +1,7 @@
 # Folders of release 0.2.0 could not rebuild the service without the last shard
 
+Area: upgrades. State: fixed with a limit.
+
 **Found by** the simulator, which exempts the case as `beyondRebuild`, since its shards have no partitions.
 
 **How it showed.** The service's folders are lost, and so is every copy of the last shard, before any node has had a map from a later release. The rebuild was refused, so the other shards stayed down although their copies were sound. That takes more than f failures. The opposite mistake passed: with `--shards 3`, three shards of four were taken for all.

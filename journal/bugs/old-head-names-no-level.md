@@ -1,5 +1,7 @@
 # During an upgrade, sound calls were called malformed
 
+Area: upgrades. State: fixed.
+
 **Found by** a model tester of levels.
 
 **How it showed.** Six calls that need level 1 went through a new node to a chain of 0.5.0. No refusal named the level.

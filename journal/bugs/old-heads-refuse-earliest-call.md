@@ -1,5 +1,7 @@
 # The new command could not restore into nodes of release 0.6.0
 
+Area: upgrades. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** "Malformed message", if `forget-ids` had ever run before the backup.

@@ -1,5 +1,7 @@
 # Copies that release 0.2.0 left out were erased after the upgrade
 
+Area: upgrades. State: fixed with a limit.
+
 **Found by** a model tester. [An earlier fix](old-destroyed-raises-no-alarm.md) had said that no trace was left.
 
 **How it showed.** Under 0.2.0 a chain's three nodes went dark, and `accept-loss` let the shard go on empty. After the upgrade they returned, and were told to drop the only record of three acknowledged writes.

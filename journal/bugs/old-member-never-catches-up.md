@@ -1,5 +1,7 @@
 # A member with an old folder never caught up from a leader that it did not know
 
+Area: failover and repair. State: fixed.
+
 **Found by** `TestRandomFaults`, once [empty folders](dying-member-unseats-leader.md) took the same path as old ones.
 
 **How it showed.** A member returned with a folder from before the present leader had joined. It applied nothing for as long as that one led.

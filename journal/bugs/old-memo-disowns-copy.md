@@ -1,5 +1,7 @@
 # After a rebuild, an old memo disowned the only full copy
 
+Area: recovery. State: fixed.
+
 **Found by** the simulator (seed 50301498).
 
 **How it showed.** The folders had no memos, as in release 0.2.0, and an older copy of the service told two emptied nodes of epoch 10. After the rebuild the shard waited for `accept-loss`, although a third node had all of epoch 17.

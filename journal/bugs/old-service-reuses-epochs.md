@@ -1,5 +1,7 @@
 # A service on old folders used epochs again
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of forced recoveries.
 
 **How it showed.** Nodes that knew better registered without halting it. They dropped acknowledged writes, or rejoined with another history under the same positions.

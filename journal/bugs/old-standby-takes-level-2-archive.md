@@ -1,5 +1,7 @@
 # A standby of 0.6.0 took an archive of level 2
 
+Area: upgrades. State: fixed.
+
 **Found by** a model tester. After `promote`, an expiring ID whose commit had been undone answered `APPLIED`.
 
 **Cause.** An entry names the level that it needs in a field that release 0.6.0 does not read. Its nodes store tombstones and marks of level 2, and do not heed them.

@@ -1,5 +1,7 @@
 # A failing update of the old TypeScript client is too old under a name that has ended (open)
 
+Area: upgrades. State: not changed.
+
 **Found by** a model tester.
 
 **How it showed.** At level 2, `updateWithId` of release 0.6.0 used a name again, and its function threw. It ended as `TOO_OLD`, and not with that error. Nothing was written.

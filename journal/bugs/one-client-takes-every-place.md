@@ -1,5 +1,7 @@
 # One client could take every place for clients
 
+Area: security. State: fixed.
+
 **Found by** a model that read the manual's caveats.
 
 **How it showed.** One host opened connections until it was refused. The only connection of another host then got HTTP 503, for as long as the first kept its own.

@@ -1,5 +1,7 @@
 # One dead TCP connection stopped a shard until the kernel gave it up
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the chains.
 
 **How it showed.** With no spare node, the packets of one stream vanished. The shard took no call, although any new connection worked.

@@ -1,5 +1,7 @@
 # Twelve of a million seeds failed
 
+Area: tests. State: fixed.
+
 **Found by** the simulator, with `-tags faults`, in the seeds 1 to 1,000,000 after the new rules for recoveries.
 
 | Seeds | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # A backup that was taken over dropped its successor's cut
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, in release 0.6.0.
 
 **How it showed.** A suspended command was resumed, and the one that had taken over started from nothing.

@@ -1,5 +1,7 @@
 # An outcome told what a commit had found in other partitions
 
+Area: security. State: fixed.
+
 Resolve, a peek and the replay of an update name only the home, so access was checked only there. Each returned the counters and values of all guests. The feed also named every partition of a commit to a reader of one.
 
 A verdict now lists its guests, and the head denies it to a caller who may not read them all. A gateway sends its caller's prefixes along. The feed leaves such names empty.

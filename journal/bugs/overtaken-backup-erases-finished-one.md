@@ -1,5 +1,7 @@
 # A backup that was taken over deleted its successor's pieces
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, in release 0.6.0.
 
 **How it showed.** One save of a draft stalled for 15 s. A second command took over, finished and exited with 0. The first then deleted every piece.

@@ -1,5 +1,7 @@
 # An overtaken restore of a partition reported success
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, from a model's review of the code.
 
 **How it showed.** A restore's last step was delayed while another, to a different time, ran to its end. The first exited with 0, and listed a payment as undone that was in force.

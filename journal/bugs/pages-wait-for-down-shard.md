@@ -1,5 +1,7 @@
 # Each page of the feed waited 2 s for a shard that was down
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester of [the fix for slow shards](feed-pages-starve-shards.md). A consumer with a time-out of 2 s got nothing from the sound shards. A page also gave no reason why it had not caught up.
 
 **Cause.** The gateway ended a page by a timer alone, and could not tell a slow shard from a dead one.

@@ -1,5 +1,7 @@
 # A part that was held across the upgrade had no trace
 
+Area: upgrades. State: fixed.
+
 **Found by** the simulator, in seven seeds of commit d656e1be, such as 41032366 and 41134861, and in seed 2909 of 3db67af6.
 
 **How it showed.** A guest held its part of a named commit at level 1, and settled it at level 2. The home lost the outcome, and a retry paid the guest again.

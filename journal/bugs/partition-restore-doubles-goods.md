@@ -1,5 +1,7 @@
 # A partition's restore doubled goods unasked
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** A sword was given to another realm, and the giver's realm went back. The command exited with 0, and there were two swords. `half-applied` then said that every commit was whole.

@@ -1,5 +1,7 @@
 # A partition's restore dropped IDs that had to stay
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** A name was used twice, and the partition went back to between the uses. A gift to another partition was then paid twice, and a cancelled ID ran.

@@ -1,5 +1,7 @@
 # A partition's restore that filled the disk could not be given up
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, from a model's review of the code.
 
 **How it showed.** A copy stopped at 54% on a full disk. `clear` was refused since the partition was closed, another restore since the disk was full, and all writes of the shard failed.

@@ -1,5 +1,7 @@
 # A path that dropped only large packets stopped its chain again and again
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the membership service.
 
 **How it showed.** A proxy passed nothing on a connection from its first packet over 1,448 bytes on. The chain stalled for about a second, 6 to 10 times a minute, and reached epoch 29.

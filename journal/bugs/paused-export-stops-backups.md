@@ -1,5 +1,7 @@
 # A backup or an export that paused stopped all others
 
+Area: backups and archives. State: fixed.
+
 **Found by** two model testers of the operator's tools, in the fix that put backups into the ledger.
 
 **How it showed.** On nodes of 256 MiB with values of 4 MiB, one `catena export | less` kept every backup at "copied 2 of 3 shards" for up to ten minutes. So did a backup that hung, and one with a low `--rate` delayed others.

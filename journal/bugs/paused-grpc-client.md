@@ -1,5 +1,7 @@
 # A paused gRPC client stopped all others' large calls
 
+Area: the gateway. State: fixed.
+
 **Found by** the model tester of overloads.
 
 **How it showed.** A client that got SIGSTOP in the middle of large reads kept the gateway's memory for as long as it was paused.

@@ -1,5 +1,7 @@
 # After a pause of the members, nothing was repaired for twice as long
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the core, in the fix for a leader whose rack flaps.
 
 **How it showed.** All members were paused for 30 s, and a head died meanwhile. Its shard took its first write 60 s after they went on, while status said that all was whole.

@@ -1,5 +1,7 @@
 # A node passed its memory after a pause
 
+Area: memory and overload. State: fixed with a limit.
+
 **Found by** a model tester, once: 272 MiB of 256, after SIGSTOP and SIGCONT under a load of large values.
 
 **How it showed again.** It did not. With 24 to 100 shards, values of 4 MB and pauses of 2 to 6 s, the paused node of the unchanged program had 226 to 243 MiB.

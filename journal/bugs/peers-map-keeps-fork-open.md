@@ -1,5 +1,7 @@
 # A map from a peer keeps a resumed chain open after the halt
 
+Area: recovery. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** A move's source and all members went back to older folders while the target's nodes hung. Two rolling restarts took the old service's map past the version that the target had. The target woke and the service halted, but closed nothing. Ten seconds later both shards took writes for one key. The rebuild dropped the source's, with a warning.

@@ -1,5 +1,7 @@
 # A node had 129 MiB of 128 amid moves and backups
 
+Area: memory and overload. State: fixed with a limit.
+
 **Found by** one run of `promisecheck --clocks --moves --no-forced --archive 0 --workers 16 --hogs 0 --crowds 0 --seed 8` at b56de109, for 90 s on three crowded cores. It left no profile.
 
 **How it showed again.** It did not. So the causes are only likely: they come from four heap profiles at 117 to 119 MiB.

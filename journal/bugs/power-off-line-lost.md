@@ -1,5 +1,7 @@
 # A scenario failed now and then, for a line that was never written
 
+Area: tests. State: fixed.
+
 **Found by** CI.
 
 **How it showed.** `power-loss --kestrel` ended with "0 times a node lost unsynced writes, so the scenario did not test one". That looked like chance. But the last release counted 20 in each of four runs, and the present code 0 to 6.

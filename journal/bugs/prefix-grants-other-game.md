@@ -1,5 +1,7 @@
 # A certificate for `game-a` reached `game-ab/1`
 
+Area: security. State: fixed.
+
 **Found by** the model tester of defaults.
 
 **How it showed.** It read, followed, spent in and cleared the other game's partition. The manual only warned of it.

@@ -1,5 +1,7 @@
 # `promote` opened a second writable cluster
 
+Area: backups and archives. State: fixed with a limit.
+
 **Found by** two model testers, in release 0.6.0.
 
 **How it showed.** After one slow upload, or with only the archive's command dead, `promote` exited with 0 beside a cluster that served. The standby lacked 10 of 10 confirmed writes, and one sword was sold in both clusters.

@@ -1,5 +1,7 @@
 # A promotion skipped its proof once a shard was open
 
+Area: backups and archives. State: fixed.
+
 A model tester found two ways for `promote` to exit with 0, without `--accept-loss`, while the standby lacked 50 confirmed writes. In one, a drill had opened the standby. In the other, the command was interrupted as it opened the shards, and the old cluster was thawed before the rerun.
 
 The proof was asked for only while every shard was closed. It is now asked for on every path. On a half-open standby `--accept-loss` overrules every refusal, so that it can always be finished.

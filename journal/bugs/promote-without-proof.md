@@ -1,5 +1,7 @@
 # `promote` opened a standby without the last writes
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester. The archiver died, the cluster took ten writes, and it was frozen and retired. `promote` exited with 0, with no warning and none of the ten. With a cluster that did not answer, or an entry of 0.6.0, it only warned. `--without-archive` checked nothing.
 
 **Cause.** The command refused what it saw to be wrong, and took all that it could not see for good news.

@@ -1,5 +1,7 @@
 # Pruning deleted the backup that a restore was loading
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, in release 0.6.0.
 
 **How it showed.** A slow restore to a time within `--keep` failed for good, once that time had left it.

@@ -1,5 +1,7 @@
 # An old standby cannot refill a lost shard
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester. A promoted standby that was older than its archive's `--keep` lost a shard, and `promote` said that there was no backup.
 
 **Cause.** A refill reads only the backup that the standby began with.

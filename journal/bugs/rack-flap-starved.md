@@ -1,5 +1,7 @@
 # `rack-flap` gave up on a rebuild, on a machine that was starved of CPU
 
+Area: tests. State: fixed.
+
 **Found by** `rack-flap --rate 20000`: 120 nodes and 600 shards.
 
 **How it showed.** After the rack had gone for good, one shard was still catching up at the limit of three minutes. The history, the audit and the checksums were right, and all chains were whole 2.5 minutes later. The longest waits of the flaps were 2.6 to 9.8 s.

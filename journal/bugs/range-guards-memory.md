@@ -1,5 +1,7 @@
 # One commit with many range guards took a head to many times its budget
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of transactions.
 
 **How it showed.** A commit of 340 kB took a head of 128 MiB to 1,053 MiB.

@@ -1,5 +1,7 @@
 # A long commit passed a range condition that had guessed its version
 
+Area: reads and expiry. State: fixed.
+
 **Found by** `TestScansOfLongRunsAgainstModel` with 300 seeds: seed 136, twice in several hundred runs.
 
 **How it showed.** A commit was refused at operation 20, and the model refused it at the range condition that was operation 6.

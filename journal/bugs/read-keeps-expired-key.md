@@ -1,5 +1,7 @@
 # Scans showed an expired key that a read held
 
+Area: reads and expiry. State: fixed.
+
 **Found by** the model tester of calls over several partitions.
 
 **How it showed.** While the home of a read was down, scans, counts and exports of its guest showed a key 5 s after its deadline.

@@ -1,5 +1,7 @@
 # A stream's read of a sound shard gave way after it had waited for memory
 
+Area: the gateway. State: fixed.
+
 **Found by** the model tester of the gateway's fixes.
 
 **How it showed.** On a node of 256 MiB, three callers each read two values of 4 MB on a stream, over links of 2.5 MB/s. One was refused after 3.6 s with "the shard does not answer". Single reads were all answered.

@@ -1,5 +1,7 @@
 # After a rebuild, a sound folder of 72 epochs' age got an alarm
 
+Area: recovery. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** A node came back on a snapshot from before eight rolling restarts, a power cut and a rebuild. It had nothing that the shard lacked, and was kept out as too old to compare. The manual promised 128 epochs.

@@ -1,5 +1,7 @@
 # After a rebuild a shard asked for `accept-loss`, with every write on a live node
 
+Area: recovery. State: fixed.
+
 **Found by** seed 7960822 of release 0.5.0.
 
 **Cause.** A rebuilt service judges copies by the epoch table of the newest one. That was trimmed, so two databases were too old to be judged. The third node had a write that a later epoch had dropped, and folders without memos could not show that this epoch had opened. So every node had to keep its copy, and none could assemble one. Yet the third node's table had the missing epochs.

@@ -1,5 +1,7 @@
 # A rebuild ended the alarm for writes that were set aside
 
+Area: recovery. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** Two nodes had [set acknowledged writes aside](two-scars-stop-shard.md). After a rebuild of the service, status said that all was well. By the code, so it would after `destroyed` for a node that then came back.

@@ -1,5 +1,7 @@
 # A rebuild suggested a wrong number of shards
 
+Area: recovery. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** The folders were of release 0.2.0, and the only copy of the last of two shards was lost. The rebuild refused `--shards 2` and suggested 1. With that, 9 of 20 keys were not found, and nothing asked for `accept-loss`.

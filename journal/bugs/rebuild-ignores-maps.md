@@ -1,5 +1,7 @@
 # A rebuild served an old copy although a running node knew better
 
+Area: recovery. State: fixed.
+
 **Found by** reading the guarantees' exceptions for cases in which a live process has the evidence.
 
 **How it showed.** On real processes, beyond f. A shard had moved, and its last chain and the service were lost. A node of the earlier chain returned with its folder, and the rebuild served that with no `accept-loss`. Another node had run all along, with the last chain in its map.

@@ -1,5 +1,7 @@
 # A rebuild picks the chain that the halted service has closed
 
+Area: recovery. State: fixed.
+
 **Found by** a model tester. Release 0.6.0 also picks the older chain.
 
 **How it showed.** A shard was drained from three nodes to three others. The members and the first three went back to older folders while the others hung or were stopped. When those returned, the service halted and closed the old chain. `rebuild-membership`, with all six nodes present, reopened that chain. Every write since the folders were copied read as missing, and the other three nodes kept those writes under an alarm.

@@ -1,5 +1,7 @@
 # A test of the rebuild failed during an election
 
+Area: tests. State: fixed.
+
 **Found by** the full CI, once, on a crowded machine.
 
 **How it showed.** In `TestRebuildUnderRunningNodesAfterAllMembersAreEmptied`, one status showed that all nodes had reported. The next showed three members up and no leader, and so did not name the command.

@@ -1,5 +1,7 @@
 # `recover --without` succeeded while shards still waited
 
+Area: recovery. State: fixed.
+
 **Found by** a model tester of resharding, twice in one run. I did not repeat the race on real processes.
 
 **How it showed.** Soon after a power cut the command exited with 0, and one or two shards went on waiting for the absent node.

@@ -1,5 +1,7 @@
 # A word for one recovery held for later ones
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of forced recoveries.
 
 **How it showed.** After a truthful `recover --without`, the one node that was up assembled everything and then lost its disk. The shard opened on a snapshot with no further command, within f failures.

@@ -1,5 +1,7 @@
 # Three refills after moves went wrong
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester.
 
 | How it showed | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # A refill after a reshard closed its shard for good
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, from a model's review of the code.
 
 **How it showed.** The restore failed each time with "the partition belongs to shard 2, not to shard 0", and `thaw --without-restore` was refused since it had begun.

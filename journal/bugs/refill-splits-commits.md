@@ -1,5 +1,7 @@
 # Refilling a lost shard dropped parts that the backup had
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, from a model's review of the code.
 
 **How it showed.** After a restore, a shard's loss and the same restore again, a home had paid 1,762 and its guest had 1,752.

@@ -1,5 +1,7 @@
 # A refusal behind a forgotten ID was lost
 
+Area: request IDs. State: fixed.
+
 Found by reading, before any release. A refusal took no version, and a flush keeps the row with the highest. So if a named ID had ended and was then refused or
 cancelled before the next flush, the flush kept the deletion, and the ID could run after all.
 

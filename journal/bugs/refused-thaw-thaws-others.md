@@ -1,5 +1,7 @@
 # A thaw that was refused had thawed other shards
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** a model tester, in release 0.6.0.
 
 **How it showed.** One shard of a frozen cluster awaited its restore. `thaw` said that the cluster is closed, and 27 of 40 writes then applied.

@@ -1,5 +1,7 @@
 # A link that a firewall rejected got no detour
 
+Area: the gateway. State: fixed.
+
 **Found by** a model tester of the fix for dead links.
 
 **How it showed.** A firewall rejected the connections between a node and another chain's head. The JSON writes for that shard through that node failed for as long as the rule stood.

@@ -1,5 +1,7 @@
 # A rebuild did not know of a removal that had just returned
 
+Area: recovery. State: fixed.
+
 **Found by** the fixer of [the removed node that was counted](removed-node-counts.md), who left it open.
 
 **How it showed.** On real processes: a stopped node is removed, all processes are killed as the command returns, and the members' folders are lost. The removed node then counts in the rebuild. If the operator also overlooks a missing node, the true `--nodes` adds up. An older copy is served if that node has the last one of a chain which no reporting folder names. That last step was not produced.

@@ -1,5 +1,7 @@
 # A node made its removed folder anew, and then could not start
 
+Area: storage. State: fixed.
+
 **Found by** the model tester of the core.
 
 **How it showed.** A node whose folder was removed or moved during `catena verify` stopped, as it should, but had first made `shards/N` in the old place. Every restart then refused the folder: `it holds "shards" but no "identity" file`. A `mv` back landed inside the new folder.

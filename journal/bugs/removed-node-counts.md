@@ -1,5 +1,7 @@
 # A removed node was counted in a rebuild
 
+Area: recovery. State: fixed with a limit.
+
 **Found by** the model tester of the operator's tools, as a lead.
 
 **How it showed.** On real processes, a node that had been drained and removed, and still ran, was listed as reporting. With it, `rebuild-membership --nodes N` adds up although a node is missing. That loses writes only if no reporting folder names the missing node and it has a later chain. No such loss was produced.

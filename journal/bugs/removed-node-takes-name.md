@@ -1,5 +1,7 @@
 # A removed node took its name back from a new one
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of the operator's tools.
 
 **How it showed.** A node was drained, stopped and removed, and a new machine joined under its name. The old machine started again. At the new one's next restart, the removed folder took the name and six replicas, and the new machine was locked out.

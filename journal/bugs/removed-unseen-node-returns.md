@@ -1,5 +1,7 @@
 # A node that was off at a rebuild, and was then removed, came back
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of the rebuild's fixes.
 
 **How it showed.** On real processes, a node was named with `--stopped` in a rebuild, declared destroyed and removed. If it had been drained, the next rebuild counted it, and refused the true `--nodes`. If a new machine had joined under its name, it took the name back at that machine's next restart.

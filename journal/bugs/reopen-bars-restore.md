@@ -1,5 +1,7 @@
 # `reopen` made a new cluster refuse its restore
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** After `reopen` of an open partition, `restore` said that the cluster had been written to.

@@ -1,5 +1,7 @@
 # A shard that went back to its time as a standby split commits
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester. A promoted standby's shard came back with an older folder. After `accept-loss`, `promote` opened it again and exited with 0, with up to 103 archived commits half applied.
 
 **Cause.** The open homes [got their forgotten decisions again](refill-splits-commits.md) only while a backup was loaded, and this shard had the backup. A restore to a time did the same.

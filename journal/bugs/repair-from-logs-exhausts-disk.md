@@ -1,5 +1,7 @@
 # A repair from the logs exhausted a disk that was too small for it
 
+Area: disk space. State: fixed.
+
 **Found by** the model that fixed the bugs of cuts, in a trial of [repairs onto a nearly full node](joiner-without-space.md).
 
 **How it showed.** A shard of 80 MiB was repaired onto a disk of 100 to 112 MiB, under 1 MiB overwrites. The node used up its reserve, with no other program at work. In three of four runs it then left the chain, and writes went on. In the fourth it stayed, and deletes were refused too.

@@ -1,5 +1,7 @@
 # A chain was never repaired while one member could not reach the service
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the chains.
 
 **How it showed.** The grace period ended, and a dead member returned, but the chain stayed at two full copies.

@@ -1,5 +1,7 @@
 # A delayed repeat applied again once its ID had ended
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** A payment was kept for 10 s. Its repeat began at 7 s, was delayed by 5.5 s, and paid again.

@@ -1,5 +1,7 @@
 # A repeat that asks for a longer life outlasted the mark
 
+Area: request IDs. State: fixed.
+
 **Found by** the simulator, in the seeds 41055333, 41093206 and 41146364, among others. In each the shard's time leaps by two hours.
 
 **How it showed.** One call commits a name with an end. A second begins before that end, and asks to keep the name for good, or for longer. An attempt of the second that comes once the mark has gone runs, or gets the outcome of the name's next use. That is over an hour after the end.

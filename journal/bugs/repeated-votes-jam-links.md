@@ -1,5 +1,7 @@
 # Repeated votes jammed the links between two chains
 
+Area: several partitions. State: fixed.
+
 **Found by** a model tester. Over links of 100 Mbit/s, six callers read a save of 4 MB in a guest. For 192 MB that were read, 1,600 MB crossed the links. About ten of 48 reads failed, and small trades waited for 5 s.
 
 **Cause.** The home repeated its small Prepare every 100 ms, and the guest answered each with the whole reply.

@@ -1,5 +1,7 @@
 # Repeated letters filled a slow chain faster than it committed
 
+Area: several partitions. State: fixed.
+
 **Found by** the simulator, before any release had holds.
 
 **Cause.** Each vote waits for an entry, even an empty one. Empty entries have no bytes, so no window bounded them. A chain that applied fewer than ten entries a second got one for each repeat, and fell further behind without end.

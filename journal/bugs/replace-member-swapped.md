@@ -1,5 +1,7 @@
 # `replace-member` with swapped addresses exited with 0
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** the model tester of the operator's tools.
 
 **How it showed.** `replace-member NEW OLD` succeeded and replaced nobody.

@@ -1,5 +1,7 @@
 # A replaced member ran on and said that it was ready
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the operator's tools.
 
 **How it showed.** A member that was paused, replaced and woken stayed up, with `/readyz` at 200.

@@ -1,5 +1,7 @@
 # A call from a fast clock got a replay, and then applied
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** A redelivery from 63 s ahead got the replay. After `forget-ids` its next attempt paid again.

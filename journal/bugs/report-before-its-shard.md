@@ -1,5 +1,7 @@
 # An empty copy of a forgotten shard was left over
 
+Area: recovery. State: fixed.
+
 **What was wrong.** A node had made an added shard's folder, and logged nothing, when the service was lost. The rebuilt service ignored its report on a shard that it did not have. When that was added again elsewhere, the folder stayed until the node's next session.
 
 **How it showed.** In one of some 400,000 seeds.

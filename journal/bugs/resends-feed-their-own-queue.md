@@ -1,5 +1,7 @@
 # Resends fed their own queue
 
+Area: failover and repair. State: fixed with a limit.
+
 **Found by** the run on 120 machines, where the shards of one link stood for 10 to 20 s while they were open and no node was down. Release 0.5.0 has the same rule.
 
 **Cause.** A successor that lacks an entry, or a new epoch's table, asks once in each tick. Each request had the predecessor send everything from there again. On a link with a queue of a second that is 20 copies of each shard's window, which lengthen the queue, up to its 64 MiB. Reads' confirmations wait in it too. Bytes keep coming, so nobody reports a cut.

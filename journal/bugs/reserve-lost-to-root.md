@@ -1,5 +1,7 @@
 # The reserve freed nothing on an ext4 that root had filled
 
+Area: disk space. State: fixed.
+
 **Found by** the model tester of disks.
 
 **How it showed.** A program of root's filled a default ext4. Nodes that ran as an ordinary user deleted their whole reserve, gained nothing, and could not start.

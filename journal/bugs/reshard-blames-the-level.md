@@ -1,5 +1,7 @@
 # `reshard` blamed the level when the service was lost
 
+Area: resharding. State: fixed.
+
 **Found by** a model tester of resharding.
 
 **How it showed.** Between the loss of the membership service and its rebuild, `reshard` said that the cluster was at level 0, and advised an upgrade.

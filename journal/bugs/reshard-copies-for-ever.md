@@ -1,5 +1,7 @@
 # A reshard whose copy did not fit never ended
 
+Area: resharding. State: fixed with a limit.
+
 **Found by** a reshard on a disk with room for half of the copy.
 
 **How it showed.** The copy filled the disk, was given up after 10 s, erased and begun again: seven times in 72 s, with a patience of 20 s. The disk was full nearly all that time.

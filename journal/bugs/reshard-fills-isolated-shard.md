@@ -1,5 +1,7 @@
 # A reshard filled a shard that isolated a partition
 
+Area: resharding. State: fixed.
+
 **Found by** a model tester of the operator's tools.
 
 **How it showed.** `isolate` ran during a `reshard`, and said that the partition had a shard to itself. The reshard then moved others there. Both exited with 0.

@@ -1,5 +1,7 @@
 # A move was refused for a restore that had finished
 
+Area: resharding. State: fixed.
+
 **Found by** CI, in which `TestARefillTrustsNoStatusFromBeforeARecovery` failed once.
 
 **How it showed.** `catena reshard` said "no range moves while the cluster is frozen, or waits for a restore" of a cluster that was open. With the nodes' reports delayed by up to 400 ms, seven tests failed so.

@@ -1,5 +1,7 @@
 # A reshard kept a backup from getting its cut
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, in release 0.6.0.
 
 **How it showed.** With 300 shards and a reshard under way, `backup` failed with no fault.

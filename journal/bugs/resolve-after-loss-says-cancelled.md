@@ -1,5 +1,7 @@
 # After the loss of its home, a resolve cancelled a commit whose guest was paid
 
+Area: request IDs. State: fixed.
+
 **Found by** two model testers.
 
 **How it showed.** After `accept-loss`, a resolve said `CANCELLED` and so did each retry, although a guest had its part. The caller would pay again under a new ID.

@@ -1,5 +1,7 @@
 # A resolve did not settle a name that was used again
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** The second use of a daily name ended as unknown. Its resolve was too old, so the program looked at the data and paid under a new ID. Then the first attempt arrived, and paid too.

@@ -1,5 +1,7 @@
 # Resolve called every ID with an end invalid
 
+Area: request IDs. State: fixed.
+
 **Found by** reading the fix for [late attempts](../named-ids.md#late-attempts), and then `catena resolve --id a --keep-id 1h` on an applied write.
 
 **How it showed.** `Resolve` and `Peek` of an ID with `KeptFor` ended as `INVALID`. An `UpdateWithID` that had to settle its ID passed that on, which says "no effect" although a run may have committed.

@@ -1,5 +1,7 @@
 # A rack's restart beside a slow node started needless snapshots
 
+Area: failover and repair. State: fixed.
+
 **Found by** the upgrade on 120 machines, where some shards stood for 4 s and 9,055 calls were shed. Release 0.5.0 has the same rule.
 
 **Cause.** The service had put three nodes of other racks out for syncs of 12 to 15 ms, between 5 s and 1 s before the rack stopped. That left 37 chains with one full copy. Each called its slow node back, which lacked only seconds of log. But each also had its stand-in fetch a snapshot. So twelve nodes sent 60 to 110 MB/s, against a usual 20, while they alone carried those chains' calls.

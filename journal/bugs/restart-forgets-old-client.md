@@ -1,5 +1,7 @@
 # After a restart, a split cut off a client of 0.5.0
 
+Area: upgrades. State: fixed.
+
 **Found by** a model tester of resharding.
 
 **How it showed.** The head of shard 0 was restarted, and split a shard within a minute of that client's last call. The client then failed on 8 of 12 partitions.

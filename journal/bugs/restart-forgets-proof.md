@@ -1,5 +1,7 @@
 # A waiting shard accepted its loss at a restart
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of forced recoveries.
 
 **How it showed.** A shard rightly waited for `accept-loss`. The node with the proof restarted, the shard opened on snapshots, and that node was told to drop the only good copy.

@@ -1,5 +1,7 @@
 # A restarted node hid the shards from commands
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** a model tester, in release 0.6.0.
 
 **How it showed.** With the membership service lost and such a node as the first address, every `backup`, `freeze` and `thaw` said that the cluster has no shards.

@@ -1,5 +1,7 @@
 # A member that died after each start kept the service without a leader
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model that checks clients' records against the promises, in a run of random faults. 0.4.0 has it too.
 
 **How it showed.** One member of three ran for 0.3 s at a time. A node went silent, and its shard took no write for as long as that went on, in 4 of 4 runs. It needed turns shorter than the others' time-out, which one pause of theirs had stretched to 2 s.

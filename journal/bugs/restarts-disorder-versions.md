@@ -1,5 +1,7 @@
 # Restarts of a chain left the order of versions to chance
 
+Area: recovery. State: fixed.
+
 **Found by** the simulator (seed 2231886), as a fault of [the jumps of epochs](all-folders-rolled-back.md).
 
 **How it showed.** Each restart of a whole chain skips about 2^43 versions, so 32 cross the gap between two eras. A forced recovery that lost them all went on below the lost versions. The first fix made each new era skip as many gaps as all epochs since the last rebuild. That left a loss which reaches back past a rebuild, and a restore, to chance after 16 restarts. It also used up a generation's 64 eras sooner with each recovery.

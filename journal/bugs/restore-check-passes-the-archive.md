@@ -1,5 +1,7 @@
 # The check of restores asked for a time after the archive's end
 
+Area: tests. State: fixed.
+
 **Found by** running `TestRestoresHaveTheStateOfTheirTime` three at once on two cores. One of 15 runs failed.
 
 **How it showed.** `restore --at` said for three minutes that the archive reaches only to an earlier time, and was right.

@@ -1,5 +1,7 @@
 # A restore stored omitted values as empty ones
 
+Area: backups and archives. State: fixed.
+
 **Found by** two model testers, in release 0.6.0.
 
 **How it showed.** The archive's command was away while a range moved. A restore then exited with 0, and 158 of 401 values were empty. `restore --partition` emptied the live ones too.

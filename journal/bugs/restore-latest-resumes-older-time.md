@@ -1,5 +1,7 @@
 # A restore to the latest time opened at an older one
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, in release 0.6.0.
 
 **How it showed.** After an interrupted `restore --at`, a plain `restore` finished that one, and exited with 0 without the later payments.

@@ -1,5 +1,7 @@
 # A shard that was emptied during a cut-over came back thawed
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model tester of the operator's tools, in random restores with faults.
 
 **How it showed.** A shard of the frozen new cluster lost its disks, and `accept-loss` left it empty. `restore` filled it and said that the cluster was frozen, but that shard took writes while the old cluster still answered reads.

@@ -1,5 +1,7 @@
 # A restore dropped or denied the ID of a commit that was in force
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester, in the fix for [dropped IDs](partition-restore-drops-kept-id.md). No release had it.
 
 **How it showed.** An ID was forgotten and imported again. A restore to before both erased it, and its payment applied twice. Another ID was undone, refused on its redelivery, and still refused when its commit was brought back.

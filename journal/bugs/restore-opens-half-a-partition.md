@@ -1,5 +1,7 @@
 # An interrupted restore opened half a partition "as it was"
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, from a model's review of the code.
 
 **How it showed.** One restore was killed while it filled. Another took the lock over, got Ctrl-C, and opened the partition with 3,556 of 20,000 keys.

@@ -1,5 +1,7 @@
 # A restore to a time can order overlapping commits otherwise than a read did
 
+Area: backups and archives. State: not changed.
+
 **Found by** a model tester's checker, with values of 2 MB. The tester took it for a fault of the checker. It is real, and needs no wrong clock.
 
 **How it shows.** Commit A runs at its head, and takes half a second to pass its chain. Meanwhile commit B, on another shard, is sent and answered, and a read sees B without A. A restore to a time between the two has A without B, which no read could have seen.

@@ -1,5 +1,7 @@
 # A restore over a slow link failed at every run
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model tester of the tools. 0.4.0 has it too.
 
 **How it showed.** A backup of 70 MiB went from 8 shards into 64 over a link of 4 MB/s. Each of 8 runs ended with "context deadline exceeded", after sending about as much as the backup has.

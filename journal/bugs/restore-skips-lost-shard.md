@@ -1,5 +1,7 @@
 # A restore opened a shard that it had not loaded
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model tester of backups.
 
 **How it showed.** After a restore, one shard lost all its disks and `accept-loss` left it empty. A second `restore` reported 2,020 keys, the cluster had 909, and 11 of 20 orders ran again. The model tester of the operator's tools then showed the same with a single `restore`, during which a loaded shard was rolled back.

@@ -1,5 +1,7 @@
 # A restore to a time was not always a state that the cluster had
 
+Area: backups and archives. State: fixed.
+
 At a load of 250, `TestAnArchiveGivesAWholeStateAtAnyTimeThroughFailures` restored a receipt without the trade that its client had committed just before, on another shard.
 
 An entry's time could lie before its call was sent, for three reasons:

@@ -1,5 +1,7 @@
 # A restore into 0.5.0 broke the IDs of commits over several partitions
 
+Area: upgrades. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** The restore exited with 0, and those IDs could not be read.

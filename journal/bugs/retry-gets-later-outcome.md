@@ -1,5 +1,7 @@
 # A retry got the outcome of a later call
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** A purchase applied, its ID ended, and a new call with the name was refused. The first call's retry was told "refused".

@@ -1,5 +1,7 @@
 # The advised retry of a kept ID paid twice
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** After `ErrUnknown` from `CommitAsync`, or `UNKNOWN` from another TypeScript client, the same `Txn` applied again once its ID had ended.

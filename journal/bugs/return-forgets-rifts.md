@@ -1,5 +1,7 @@
 # A return to an earlier history raised a false alarm
 
+Area: recovery. State: fixed.
+
 **Found by** the simulator (seed 50375401).
 
 **How it showed.** A recovery went on from the opening entry of an epoch that the last one had left out. A node that had passed its check many times then got an alarm for writes that a running member had overruled long before. Nothing was lost.

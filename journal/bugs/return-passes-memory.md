@@ -1,5 +1,7 @@
 # A node that returned under load passed its memory
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of the promises, in the last check.
 
 **How it showed.** Three nodes of 128 MiB had 96 shards, and 200 to 400 callers wrote values of 399 kB. One that was killed and started again reached 133 to 154 MiB, against 121 and 123 with no kill. The machine was very crowded.

@@ -1,5 +1,7 @@
 # A returning node exited if its disk stalled while it caught up
 
+Area: memory and overload. State: fixed with a limit.
+
 **Found by** the model tester of stalls.
 
 **How it showed.** A node with 300 shards came back after large commits. One stall of 2 s ended it with "more than 1 GiB is waiting for the disk".

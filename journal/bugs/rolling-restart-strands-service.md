@@ -1,5 +1,7 @@
 # Two restarts in turn left the service without a leader while a third member was down
 
+Area: failover and repair. State: fixed.
+
 **Found by** a model tester of [an earlier fix](restarting-member-stops-failover.md), which caused it. No release has it.
 
 **How it showed.** With one member of five down, two others were restarted 3 s apart. Both then waited for the dead one, until `recover --without`.

@@ -1,5 +1,7 @@
 # Tests of small disks raced with their nodes
 
+Area: tests. State: fixed.
+
 ## A grace period that ended too soon
 
 **Found by** the author of `TestARepairFromTheLogsLeavesTheReserveAlone`, once, on overloaded cores. The message was lost, so this cause is likely but not proven.

@@ -1,5 +1,7 @@
 # A run's scan of large moved values was invalid
 
+Area: clients. State: fixed.
+
 **Found by** a model tester of the clients.
 
 **How it showed.** An update moved three values of 3 MiB and scanned their new prefix. It failed with "the values to get are over the limit".

@@ -1,5 +1,7 @@
 # A run's scans used up its operations
 
+Area: clients. State: fixed.
+
 **Found by** the model tester of the clients, and the model tester of transactions.
 
 **How it showed.** An `Update` that deleted keys and then scanned with a limit, or a `ScanAll` of over 1,000 pages, ended as "more than 1000 operations".

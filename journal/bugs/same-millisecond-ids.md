@@ -1,5 +1,7 @@
 # Expiring IDs of one millisecond stalled a node
 
+Area: request IDs. State: fixed.
+
 **Found by** the model tester of transactions.
 
 **How it showed.** A job that gave all its IDs one time fell from 150,000 commits a second to under 200 after the first flush, and calls to the node's other shards timed out.

@@ -1,5 +1,7 @@
 # One Txn applied twice
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** It was applied, or retryable, and was committed again after its ID had ended.

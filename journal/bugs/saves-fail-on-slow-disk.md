@@ -1,5 +1,7 @@
 # Saves failed on disks that kept stalling
 
+Area: storage. State: fixed.
+
 **Found by** the timed runs of 0.6.0. The model tester of stalls repeated it, and showed that the same program failed none at level 0.
 
 **How it showed.** With stalls of 100 ms at 70,000 trades/s, 295 to 1,212 saves failed in 12 s. Release 0.5.0 failed none.

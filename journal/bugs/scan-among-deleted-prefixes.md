@@ -1,5 +1,7 @@
 # A scan among deleted prefixes counted as many operations
 
+Area: clients. State: fixed.
+
 **Found by** the model tester of the clients.
 
 **How it showed.** An `Update` with 600 `DeletePrefix` and one `Scan` with a limit of 1 ended as "more than 1000 operations".

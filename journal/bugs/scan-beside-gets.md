@@ -1,5 +1,7 @@
 # A long read lost its work whenever its client got large values
 
+Area: reads and expiry. State: fixed.
+
 **Found by** the model tester of transactions.
 
 **How it showed.** A scan of 0.25 s never ended while the same client got saves from that node.

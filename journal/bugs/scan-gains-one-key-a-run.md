@@ -1,5 +1,7 @@
 # Resuming a scan or a guard used up its slice
 
+Area: reads and expiry. State: fixed.
+
 **Found by** the model testers of the clients and of transactions.
 
 **How it showed.** Scans and guards ran into their deadlines on an idle cluster: after a clear and a refill, before a large value that had been stored again, and beside an import with 32,768 uncommitted changes.

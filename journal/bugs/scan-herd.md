@@ -1,5 +1,7 @@
 # Scans of one partition cost the square of their number
 
+Area: reads and expiry. State: fixed.
+
 **Found by** the model tester of the clients.
 
 **How it showed.** Of 1,000 scans of one list of 5,000 keys, about 780 ran into their deadline.

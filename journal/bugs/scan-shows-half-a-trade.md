@@ -1,5 +1,7 @@
 # `catena scan` showed half of a trade
 
+Area: commands and monitoring. State: fixed.
+
 **Seen.** With over 1,000 keys, an item that moved during the scan showed twice or not at all, with exit code 0.
 
 **Cause.** One snapshot needed `--consistent`.

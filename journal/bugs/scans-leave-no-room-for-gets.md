@@ -1,5 +1,7 @@
 # A valid read over several partitions was refused as too large
 
+Area: several partitions. State: fixed.
+
 **Found by** the model tester of calls over several partitions.
 
 **How it showed.** A get of 1.25 MiB beside scans of two other partitions was `INVALID` once their ranges had grown.

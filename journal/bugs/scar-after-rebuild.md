@@ -1,5 +1,7 @@
 # After a rebuild, one scarred log needed accept-loss
 
+Area: recovery. State: fixed.
+
 **Found by** the simulator, whose operator was then taught to give the word. [A review of its checks](../review-simulator-checks.md) pointed that out.
 
 **How it showed.** A head fails with writes that no other node has, and a bad block takes one of them. The service is lost before the next epoch opens. The rebuilt shard waited for `accept-loss`, although two nodes had every acknowledged write.

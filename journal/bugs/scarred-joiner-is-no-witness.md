@@ -1,5 +1,7 @@
 # After a rebuild, a shard waited for `accept-loss` although a joiner showed that nothing was lost
 
+Area: recovery. State: fixed.
+
 **Found by** the simulator, at seed 780883, the only one of a million that failed. It needs the new phase that scars logs.
 
 **How it showed.** Two logs were scarred among unacknowledged writes. One of those nodes assembled a copy and was destroyed as its chain was published, with the other as a joiner. Then the service lost its state. The third member had every committed write, and the rebuilt service waited for good. Nothing was lost or answered wrongly.

@@ -1,5 +1,7 @@
 # A recovery passed over a log that had lost its word
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of forced recoveries.
 
 **How it showed.** One flipped bit in an old entry made `recover --without` go on from a snapshot, although a node that was up had every later write.

@@ -1,5 +1,7 @@
 # The scripts' test across changes of head failed while its own pause lasted
 
+Area: tests. State: fixed.
+
 **Found by** two full runs of CI on a crowded machine.
 
 **How it showed.** A small call on a stream was refused as retryable, with no room for more calls that wait for its shard.

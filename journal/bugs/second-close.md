@@ -1,5 +1,7 @@
 # A second Close returned before the callbacks
 
+Area: clients. State: fixed.
+
 **Found by** the model tester of the clients.
 
 **How it showed.** Of two calls of `Close` at once, one returned while callbacks were owed.

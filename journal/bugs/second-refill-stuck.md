@@ -1,5 +1,7 @@
 # A second refill closed its shard for good
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester. One refill had left a range without a shard, and another shard was lost before `open-lost-ranges`. Its refill failed at every run, and that command waited for it.
 
 **Cause.** A refill gives a guest its own decision if the home has no shard, but knew only of the ranges that it left out itself.

@@ -1,5 +1,7 @@
 # A source held any number of joiners' batches
 
+Area: memory and overload. State: fixed.
+
 **Found by** a model that read what earlier fixes of the memory budget had left.
 
 **How it showed.** Only in a test: 40 joiners asked for entries and took none, and the source held all 40 batches, on no account.

@@ -1,5 +1,7 @@
 # A rebuilt service added a shard that already existed
 
+Area: recovery. State: fixed.
+
 **What was wrong.** Only a stopped node had heard of the added shards, so the rebuild left them out. That node would have halted the service on its return. But shards were added again first, and began empty under the same numbers, in epochs above all of that node's.
 
 **How it showed.** Seed 2019546.

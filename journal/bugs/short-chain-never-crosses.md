@@ -1,5 +1,7 @@
 # A short chain stayed behind a cut that one node bridged
 
+Area: failover and repair. State: fixed.
+
 **Found by** the simulator, in seed 1087569.
 
 **How it showed.** Cuts that came one after another left a chain on the two nodes that were cut off. One of them still reached a third node, and that one reached two more. The chain stayed at two members for as long as the cuts lasted.

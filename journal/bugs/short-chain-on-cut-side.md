@@ -1,5 +1,7 @@
 # Writes were acknowledged only on the two nodes that were cut off
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the chains.
 
 **How it showed.** A head and its middle lost the three other nodes, but not the service. The planner evicted the third member, tried each spare in vain, and then ran the chain on the two alone. When those lost their disks, 0 of 50 acknowledged writes were left.

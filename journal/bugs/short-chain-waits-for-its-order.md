@@ -1,5 +1,7 @@
 # A short chain behind a cut waited for a change of order
 
+Area: failover and repair. State: fixed.
+
 **Found by** the simulator, with seed 21144017 of release 0.6.0.
 
 **How it showed.** A chain stayed a member short behind lasting cuts, although one member reached a side with enough nodes.

@@ -1,5 +1,7 @@
 # Short time-outs hid a stall from the gateway
 
+Area: the gateway. State: fixed.
+
 **Found by** the model tester of the clients.
 
 **How it showed.** A stream carried six saves of 2.5 MB a second for a paused node's shard, with time-outs of 400 ms. Writes to a sound shard on that stream took up to 13 s.

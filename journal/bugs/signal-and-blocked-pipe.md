@@ -1,5 +1,7 @@
 # An export that nobody read outlived SIGTERM
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model tester of the operator's tools.
 
 **How it showed.** Ten seconds after SIGTERM the command still ran. The heads kept the checkpoints of the shards that it had not begun, in another run for over 11 minutes.

@@ -1,5 +1,7 @@
 # Work that took over 2 s started again for ever
 
+Area: clients. State: fixed.
+
 **Found by** the model tester of overloads, and the model tester of the clients.
 
 **How it showed.** Many scans at once, a commit on a slow disk and a large value over a slow link never ended.

@@ -1,5 +1,7 @@
 # A silent connection was kept for 10 s after a large write
 
+Area: clients. State: fixed.
+
 **Found by** the model tester of the clients, as a lead.
 
 **How it showed.** In a test in virtual time, a connection that had been given 8 MiB was not replaced after the documented 2 s of silence.

@@ -1,5 +1,7 @@
 # A simulated node logs an entry above its folder's level
 
+Area: tests. State: fixed.
+
 **Found by** the simulator, with seed 41126045.
 
 **How it showed.** Level 2 was pinned before the first placement, just as a node of level 1 registered. That node got a place, and logged an entry of level 1 in a folder of level 0.

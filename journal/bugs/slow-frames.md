@@ -1,5 +1,7 @@
 # A reader's slow frames stopped a node's large writes
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of overloads.
 
 **How it showed.** Twelve connections with a reader's certificate each began a large frame and sent two bytes a second. No put of 400 kB got in.

@@ -1,5 +1,7 @@
 # Saves on a slow link gave way
 
+Area: the gateway. State: open.
+
 **Found by** the model tester of the gateway's fixes. [Giving way](stalled-saves-keep-the-overdraft.md) had caused it.
 
 **How it showed.** With 1.5 MB/s between a gateway of 256 MiB and a head, 4 of 103 attempts at saves of 4 MiB were applied, and 4 ended as unknown. Release 0.4.0 applied 11 of 11.

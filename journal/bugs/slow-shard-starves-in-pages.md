@@ -1,5 +1,7 @@
 # A slow shard was in no page of the feed
 
+Area: the change feed. State: fixed.
+
 **Found by** a model tester of the archive and the feed.
 
 **How it showed.** One node's link took 150 ms each way. While other shards took writes, 30 of 40 commits were in none of 60 JSON pages.

@@ -1,5 +1,7 @@
 # A node did not start on a small ext4 that root had filled
 
+Area: disk space. State: fixed with a limit.
+
 **Found by** the model tester of the operator's tools, as a lead: `freeze` and `thaw` failed once after all nodes had restarted.
 
 **How it showed.** Three nodes ran as an ordinary user on ext4 disks of 256 MiB. Root filled those, and the nodes were killed and started. They logged `waiting for space` and never listened, with most of their reserve left. On 1 GiB they started.

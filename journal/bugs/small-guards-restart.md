@@ -1,5 +1,7 @@
 # A read of many small range guards no longer ended
 
+Area: reads and expiry. State: fixed.
+
 **Found by** the model tester of the gateway's fixes. [Giving way](long-calls-stop-their-shard.md) had caused it an hour before.
 
 **How it showed.** Beside 20 saves of 1 MiB a second to its partition, a read under 999 guards of 99 keys timed out after 10 s. It had taken 0.28 s. And if each save also deleted a missing key in a small guarded range, a read of large guards still held its shard for 2 s at a time, and the chain went through 24 epochs.

@@ -1,5 +1,7 @@
 # A read of 180 counters was invalid for reading over 48 MiB
 
+Area: reads and expiry. State: fixed.
+
 **Found by** the model tester of transactions.
 
 **How it showed.** Sixty short scans, each with a save of 1 MB on the disk behind three new keys in memory, got HTTP 400.

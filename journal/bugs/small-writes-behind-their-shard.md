@@ -1,5 +1,7 @@
 # Small writes waited behind large ones of their own shard
 
+Area: memory and overload. State: fixed with a limit.
+
 **Found by** the model fixer of [small writes that were passed over](small-writes-passed-over.md), as what that fix left.
 
 **How it showed.** Three nodes of 128 MiB had 96 shards, and `strace` delayed each of their syncs by 25 ms. Beside 200 writers of 399 kB, writes of 16 bytes took up to 25 s.

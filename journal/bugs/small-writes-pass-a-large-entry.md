@@ -1,5 +1,7 @@
 # A small write waited until a large one of its shard was applied
 
+Area: memory and overload. State: open.
+
 **Found by** the model that made [the first fix](small-writes-behind-their-shard.md), as what that left.
 
 **How it showed.** Three nodes of 128 MiB had 96 shards, and each sync took 100 ms. Beside 200 writers of 399 kB, writes of 16 bytes took up to 25 s.

@@ -1,5 +1,7 @@
 # Small writes waited behind large ones of many other shards
 
+Area: memory and overload. State: fixed with a limit.
+
 **Found by** the model tester of the promises.
 
 **How it showed.** With no fault, writes of 16 bytes to their own partitions took up to 7 to 12 s beside 200 writers of 399 kB. That was on three nodes of 128 MiB with 96 shards, on a busy machine. Before 3a80cc3 the worst was 2.4 s, and with 24 shards it is 0.9 s.

@@ -1,5 +1,7 @@
 # A joiner stayed with a source whose copy only trickled
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the membership service.
 
 **How it showed.** A proxy held one source's copy streams to 20 kB/s, and left its chain's links alone. A shard of 30 MB was not full after a minute, and would have taken 25. It was full 0.8 s after that source was killed. Writes went on, and nothing was lost.

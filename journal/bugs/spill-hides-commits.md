@@ -1,5 +1,7 @@
 # A spill forgot what was committed
 
+Area: recovery. State: fixed with a limit.
+
 **Found by** a model tester, from the last line of [an earlier fix](hole-hides-commits.md).
 
 **How it showed.** On real processes, beyond f. A stand-in logged 20 writes, and 400 MB for another shard moved them to a spill. The full members came back from snapshots, and the first of the 20 was damaged. The shard opened with no command and missed all 20, although 19 were intact on a live node.

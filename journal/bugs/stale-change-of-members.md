@@ -1,5 +1,7 @@
 # A snapshot during a write made every member panic
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the libraries.
 
 **How it showed.** After one member's disk had stalled through a change of members and a snapshot, its election made the others panic with "can't leave a non-joint config", at every start.

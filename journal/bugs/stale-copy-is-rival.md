@@ -1,5 +1,7 @@
 # A second rebuild takes a very old copy for another history
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of the promises.
 
 **How it showed.** After a rebuild, a node was stopped and replaced, and the others restarted 170 times. A second rebuild, with all four up, left the shard waiting for `accept-loss`, and status spoke of two histories. Following its advice lost none of 574 writes.

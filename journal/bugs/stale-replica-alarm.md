@@ -1,5 +1,7 @@
 # A replica repeated an alarm that a recovery had ended
 
+Area: recovery. State: fixed.
+
 **Found by** the simulator, with the seeds 1147622 and 1725601.
 
 **How it showed.** A node was kept out under an alarm for an entry that the shard had.

@@ -1,5 +1,7 @@
 # Calls to stalled shards filled the port's memory
 
+Area: the gateway. State: fixed.
+
 **Found by** the model tester who reviewed [the count of connections' memory](connections-outside-the-ledger.md), which caused it.
 
 **How it showed.** On a node of 256 MiB, 250 JSON calls a second to one stalled partition had a third of the calls to a sound shard refused. gRPC calls to twelve stalled shards also kept new Go clients out.

@@ -1,5 +1,7 @@
 # A few stalled saves held up sound shards' calls
 
+Area: the gateway. State: open.
+
 **Found by** the model tester of the clients.
 
 **How it showed.** On nodes of 512 MiB, sound shards' calls waited 9 s behind (1) four saves of 400 kB to each of 13 stalled partitions on a stream, (2) three of 4 MiB to one on a stream, or (3) four single ones of 4 MiB. One call was refused only after 28 s, not 10.

@@ -1,5 +1,7 @@
 # One stalled shard held up all others on a stream
 
+Area: the gateway. State: fixed.
+
 **Found by** the model tester of overloads, and the model tester who checked clients' records.
 
 **How it showed.** Trades on sound shards waited up to 10 s on a stream that also had calls for a stalled one.

@@ -1,5 +1,7 @@
 # Disks that stalled for 2 s in turn brought most shards down to one full copy
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the system at scale.
 
 **How it showed.** With each of nine disks stalling once a minute, 8 to 14 of 24 shards had one full copy after twelve minutes.

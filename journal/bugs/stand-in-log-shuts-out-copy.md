@@ -1,5 +1,7 @@
 # A stand-in's own log can leave no room for its copy
 
+Area: disk space. State: open.
+
 **Fixed where the writes replace values, and open otherwise.**
 
 **Found by** the model that tested the fix of [repairs from the logs](repair-from-logs-exhausts-disk.md). It is older than that fix.

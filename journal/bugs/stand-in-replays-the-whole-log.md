@@ -1,5 +1,7 @@
 # A promoted stand-in replayed its shard's whole log
 
+Area: failover and repair. State: fixed with a limit.
+
 **Found by** [the trial `racks` of `lasting-cuts`](../failure-runs.md) at 258,000 trades/s, whose chains were not whole in time. One joiner needed 251 s.
 
 **Cause.** A joiner took a snapshot only if no log reached back far enough. The log's cap had bounded such a replay, until [logs grew for a quick return](../quick-return.md). That is by reading: 0.5.0 was not run at this rate.

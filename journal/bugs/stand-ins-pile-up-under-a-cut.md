@@ -1,5 +1,7 @@
 # Stand-ins pile up on few nodes under a cut between racks
 
+Area: failover and repair. State: fixed.
+
 **Found by** `lasting-cuts`, trial `racks`, on 8 cores at 258,000 trades/s. An earlier build had passed at 145,000.
 
 **How it showed.** Three minutes after the grace period the chains were not whole, nor three minutes later. Joiners needed one to over four minutes each, and 20 million of 110 million trades failed. The run ended before its history and audit were checked.

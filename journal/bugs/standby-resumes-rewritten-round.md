@@ -1,5 +1,7 @@
 # A standby at level 1 went on in a round whose entries were written anew
 
+Area: upgrades. State: fixed with a limit.
+
 **Found by** the model tester of the last fixes. Release 0.6.0 has it too. An earlier fix had closed it, and [keeping seals out of level 1](gaps-in-the-archives-proof.md) opened it again.
 
 **How it showed.** The standby's command was killed amid a round, and the archive lost that round's entries. `promote` then exited with 0, with about 12,100 of 15,000 keys.

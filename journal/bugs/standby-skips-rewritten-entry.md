@@ -1,5 +1,7 @@
 # A standby skipped an entry that was written anew
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, in release 0.6.0.
 
 **How it showed.** The archive lost its newest entry after a standby had read it. After `promote`, 20 of 60 writes were missing, and later ones were there.

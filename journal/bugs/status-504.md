@@ -1,5 +1,7 @@
 # JSON calls ended with a status that the manual lacks
 
+Area: the gateway. State: fixed.
+
 **Found by** the model tester who checked clients' records, and the model tester of the libraries.
 
 **How it showed.** A call whose time ran out while its body arrived got 504 and unknown. An unknown compression got 501.

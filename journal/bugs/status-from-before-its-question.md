@@ -1,5 +1,7 @@
 # Status could describe the time before its question
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** reading, of two special cases that had mended "dead nodes are shown as up".
 
 **How it showed.** Not on real processes. A command that had just learnt that there is no quorum could still be given the overview of a second before, which said that all was well.

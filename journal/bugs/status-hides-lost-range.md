@@ -1,5 +1,7 @@
 # The status hid a range that had no shard
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** a model tester of resharding.
 
 **How it showed.** After `accept-loss` of an added shard, 16 of 60 partitions served no call. The status had no warning, and `catena wait` exited with 0.

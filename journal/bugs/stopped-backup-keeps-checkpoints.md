@@ -1,5 +1,7 @@
 # A stopped backup or export kept its heads' checkpoints for good
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model tester of the operator's tools, as the rest of [another bug](signal-and-blocked-pipe.md).
 
 **How it showed.** After SIGSTOP, as from Ctrl-Z, the heads kept the checkpoint of every shard that the command had not begun, and so all files that later writes replaced.

@@ -1,5 +1,7 @@
 # Chains that had stopped together each kept a large write
 
+Area: memory and overload. State: fixed.
+
 **Found by** the model tester of the core, and by the model fixer of the calls while measuring small nodes under faults.
 
 **How it showed.** Three nodes of 256 MiB had 96 shards and 100 callers with values of 4 MB. One node and the membership service were paused for 30 s, so every chain stopped. The other two nodes reached 278 and 270 MiB, and 398 with a save for each shard. Nodes of 128 MiB with values of 399 kB reached 125.

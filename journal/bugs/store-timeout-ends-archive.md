@@ -1,5 +1,7 @@
 # One answer of 408 ended an archive or a standby
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, in release 0.6.0.
 
 **How it showed.** Both commands exited after a load balancer's time-out.

@@ -1,5 +1,7 @@
 # A stream of small calls was refused beside large ones
 
+Area: the gateway. State: fixed.
+
 **Found by** one of 45 runs of `TestScripts` and `TestScriptsAcrossChangesOfHead` under the race detector.
 
 **How it showed.** The first call on a new stream, of 200 bytes, ended the stream with "the node has no room".

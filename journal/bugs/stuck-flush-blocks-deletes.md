@@ -1,5 +1,7 @@
 # A flush that found no space kept deletes from freeing any
 
+Area: disk space. State: fixed with a limit.
+
 **Found by** the model tester of disks.
 
 **How it showed.** On a full disk, 460 MiB were deleted in one shard while another had a flush that did not fit. No space came back. After the first fix it still showed with both in one shard: on ext4, 220 of 221 MiB were left a minute after the delete.

@@ -1,5 +1,7 @@
 # A test of surveys raced with the database's own
 
+Area: tests. State: fixed.
+
 **Found by** the full CI.
 
 **How it showed.** `TestASurveyLeavesAloneWhatIsNotWorthACompaction` failed with "the tables were compacted although the writes go on", and then in 2 of 458 runs on crowded cores.

@@ -1,5 +1,7 @@
 # All databases surveyed at one moment
 
+Area: disk space. State: fixed.
+
 **Found by** the model tester of scale.
 
 **How it showed.** With no fault, every chain stalled for up to 3.9 s once in 15 s.

@@ -1,5 +1,7 @@
 # The simulator refused a commit that a tail noticed late
 
+Area: tests. State: fixed.
+
 **Found by** seed 7771300 of release 0.5.0. The check was wrong, not the product.
 
 **How it showed.** A node "applied an entry that is not committed". It was the tail of an open epoch, and all members had synced the entry. The news that the epoch was open took two seconds to reach it. Meanwhile `accept-loss` had chosen another history.

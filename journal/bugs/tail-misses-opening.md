@@ -1,5 +1,7 @@
 # A tail that missed the opening at a change of leader blocked its shard
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the chains.
 
 **How it showed.** The tail lost the service just after it had asked for the opening, and the leader died. The shard took no call, and status said that it did.

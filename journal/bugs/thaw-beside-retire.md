@@ -1,5 +1,7 @@
 # A thaw beside a retirement left a cluster that took writes with no service
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** a model tester, in release 0.6.0.
 
 **How it showed.** `thaw` succeeded while `retire` waited for a paused member. The members were then retired, and the nodes refused.

@@ -1,5 +1,7 @@
 # Stalled shards kept healthy ones frozen
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** the model tester of backups.
 
 **How it showed.** With no membership service and one dead node, 95 of 241 partitions on healthy chains stayed frozen after two `thaw` commands.

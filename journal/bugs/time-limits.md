@@ -1,5 +1,7 @@
 # Three time limits did not hold
 
+Area: the gateway. State: fixed.
+
 **Found by** the model tester of overloads, and the model tester of the libraries.
 
 **How it showed.** A JSON call ran on past 2 min. Half a body that was turned away, and half of the first headers in HTTP/2, kept their connections for good.

@@ -1,5 +1,7 @@
 # An ID that release 0.4.0 called too old ran after a cut-over
 
+Area: upgrades. State: fixed.
+
 **How it showed.** Release 0.4.0 answered by its clock and kept no record. After an upgrade, and a restore into a cluster with a longer window, a late attempt gave a player a grant twice. [An earlier entry](too-old-during-freeze.md) had given this up, since no evidence survives. That was wrong: the old window itself bounds what can have been answered.
 
 **Cause.** A backup carried only the edge, which stands still on a shard that accepts no expiring ID.

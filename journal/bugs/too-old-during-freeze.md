@@ -1,5 +1,7 @@
 # An ID that a frozen cluster called too old ran after the cut-over
 
+Area: request IDs. State: fixed.
+
 **Found by** the model that checks clients' records against the promises, when it was asked to judge an excuse in its checker.
 
 **How it showed.** In the documented cut-over the old cluster stayed frozen for longer than its `--id-window`, and answered an ID that had never arrived with `TOO_OLD`, which is final. The new cluster had a longer window, and applied it. It ran once, never twice.

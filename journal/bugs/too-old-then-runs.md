@@ -1,5 +1,7 @@
 # An ID that was answered as too old ran after a failover
 
+Area: request IDs. State: fixed.
+
 **Found by** the model tester of the core, with wrong clocks on real servers.
 
 **How it showed.** Resolve said `TOO_OLD` for an ID of 3,605 s. The program saw that its grant was missing, and made it anew, as the manual advises. After a failover to a node whose clock was 30 s behind, a late attempt of the first ID was applied too.

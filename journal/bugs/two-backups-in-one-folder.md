@@ -1,5 +1,7 @@
 # Two backups into one folder both succeeded
 
+Area: backups and archives. State: fixed.
+
 **Found by** the model tester of backups.
 
 **How it showed.** Two commands that started together both exited with 0, and the folder could not be restored.

@@ -1,5 +1,7 @@
 # A read over two busy guests ran out of time
 
+Area: several partitions. State: fixed.
+
 **Found by** the model tester of the core.
 
 **How it showed.** Each guest answered in about a second, but the read ended after 10 s.

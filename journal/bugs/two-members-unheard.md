@@ -1,5 +1,7 @@
 # Two members that lost the service and each other stopped their shard, and status said that it took writes
 
+Area: failover and repair. State: fixed.
+
 **Found by** the simulator's lasting cuts.
 
 **How it showed.** With four nodes, a head and its middle lost the service and each other, and both still reached the tail. No write committed, and status called the shard available. Reading the code showed a case with one faulty node: the service does not hear it, and it does not hear its predecessor, which hears it well.

@@ -1,5 +1,7 @@
 # A moved range has two owners after its source and the service go back
 
+Area: recovery. State: fixed.
+
 **Found by** a model that read the journal for suspected losses.
 
 **How it showed.** On real processes, one shard moved half of its range to a second, on three other nodes. All stopped. The source's three folders and all members' went back to copies from before the move, and only those started. The source then acknowledged writes to the moved range. When the other nodes started, the service halted, but the source went on. After the rebuild the range belonged to the second shard. The source's writes to it were gone, and the status said whole.

@@ -1,5 +1,7 @@
 # Two restores could each take some shards of a cluster
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester who read the code of release 0.6.0.
 
 **How it showed.** Two restores with different backups or times that begin at once both fail, and neither can ever finish.

@@ -1,5 +1,7 @@
 # Two scarred logs stopped a shard within f
 
+Area: recovery. State: fixed.
+
 **Found by** the model tester of the membership fixes.
 
 **How it showed.** On real processes, with three nodes: the tail is paused, so ten writes reach only the head and the middle. All is killed, and the first of those writes is damaged in both logs. The shard recovered from the tail and lost nothing. The other two were kept under alarms, which left fewer than `--min-copies` nodes, so writes were refused until `discard`. Release 0.4.0 went on. With two replicas one scar was enough.

@@ -1,5 +1,7 @@
 # `txn --id` refused a document with `keep_id_ms`
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** It said that two equal IDs differ, or that `keep_id_ms` needs an ID.

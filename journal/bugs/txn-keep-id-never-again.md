@@ -1,5 +1,7 @@
 # `txn --keep-id` never applied again
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** a model tester, whose second run exited with 9 after the ID's end.
 
 **Cause.** The command sent no beginning, so the mark stayed for good.

@@ -1,5 +1,7 @@
 # A Go `Txn` kept the wrong beginning
 
+Area: clients. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** With a clock 65 s ahead, one `Txn` paid twice. And one that `CommitAsync` had seen turned away was too old for ever once its keep had passed.

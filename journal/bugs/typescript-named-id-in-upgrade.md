@@ -1,5 +1,7 @@
 # A node of 0.5.0 refused every named ID from TypeScript
 
+Area: upgrades. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** With one such node of three, a third to a half of the trades were invalid.

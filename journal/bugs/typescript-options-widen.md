@@ -1,5 +1,7 @@
 # TypeScript dropped a floor or a filter of the wrong shape
 
+Area: clients. State: fixed.
+
 **Found by** two model testers, of the public interfaces and of the clients.
 
 **How it showed.** `run.scan("alice/")` gave the whole partition, `add(key, -50, 0)` had no floor, and `partitionPrefixes: undefined` followed every game. A `partition` in a run's scan read that partition, and filed its keys under the run's own, which then stored a wrong balance.

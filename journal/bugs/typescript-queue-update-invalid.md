@@ -1,5 +1,7 @@
 # An update that Go applied was invalid in TypeScript
 
+Area: clients. State: fixed.
+
 **Found by** a model tester. A run scanned for one key and deleted it, 160 times.
 
 **Cause.** Each scan passed the deleted keys in doubling pages, and each page is a guard, of which a request has 1,000.

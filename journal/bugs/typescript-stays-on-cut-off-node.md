@@ -1,5 +1,7 @@
 # TypeScript clients stayed on a node that was cut off
 
+Area: clients. State: fixed.
+
 **Found by** a model tester of the clients.
 
 **How it showed.** Other callers had filled that node's queue. Call after call failed there after 10 s, while three nodes served.

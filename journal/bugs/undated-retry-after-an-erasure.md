@@ -1,5 +1,7 @@
 # An undated retry ran again an hour after its ID was erased
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** A request without `began_at_ms` applied a second time, over an hour after `forget-ids`. By reading, the same held after a partition's restore, and after the end of an ID from level 1.

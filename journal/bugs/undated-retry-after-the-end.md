@@ -1,5 +1,7 @@
 # A JSON retry without a time applied again once its ID had ended
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** The same bytes with `keep_id_ms`, sent again after the end, paid twice.

@@ -1,5 +1,7 @@
 # An attempt from before a partition's restore ran again
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** A retry with its first `began_at_ms` brought an undone exploit back.

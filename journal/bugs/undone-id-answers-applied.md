@@ -1,5 +1,7 @@
 # An undone payment still answered that it was applied
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** After a partition's restore, a retry and a resolve of an expiring ID gave `APPLIED` with a balance of 100. The balance was 0.

@@ -1,5 +1,7 @@
 # A second restore listed what the first had undone
 
+Area: request IDs. State: fixed.
+
 **Cause.** `restore --partition` listed every transaction since its time. An operator who settles each line would have paid twice.
 
 **Fix.** A restore leaves a receipt in the feed, with the time that it went back to. The next follows the present state and the wanted one back through the receipts until they meet, and lists what only the present one has.

@@ -1,5 +1,7 @@
 # A node that had lost the service stopped its shards with any further fault
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the core.
 
 **How it showed.** A head lost its link to the leader, and later its disk stalled. No write committed for 40 s, with two spare nodes idle, and status called the shard whole.

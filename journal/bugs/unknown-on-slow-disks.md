@@ -1,5 +1,7 @@
 # Many commits over several partitions end as unknown on slow disks (no bug)
 
+Area: several partitions. State: not changed.
+
 **Found by** a model tester. With syncs of 8 ms and contended keys, nearly half of the attempts ended as unknown, and half of those had waited their full 9 s.
 
 **What was run.** The tester's load, with its deadlines of 9 s, for 20 s on three nodes with six shards and syncs of 8 ms. One run of each, on a crowded machine.

@@ -1,5 +1,7 @@
 # One node that its peers could not reach kept shards down
 
+Area: failover and repair. State: fixed.
+
 **Found by** the model tester of the chains.
 
 **How it showed.** A node whose port dropped everything could still dial the service. Once it was the only full member, every joiner was found cut from it and replaced, for ever, while the former members held every write. Status blamed the sound nodes.

@@ -1,5 +1,7 @@
 # An unreadable copy was erased for a snapshot that still had no room
 
+Area: disk space. State: fixed.
+
 **Found by** a model that read [the fix for damaged copies](damaged-copy-keeps-space.md).
 
 **How it showed.** Only in a test. A joiner could not read its tables, and lacked more space than those took. It erased them all the same.

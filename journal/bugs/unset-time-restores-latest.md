@@ -1,5 +1,7 @@
 # A time that was never set restored the latest state
 
+Area: backups and archives. State: fixed.
+
 **Found by** a model tester, in release 0.6.0.
 
 **How it showed.** `restore --at 0001-01-01T00:00:00Z` exited with 0, and brought an exploit back. Times with a space, in lower case or with `+0530` were refused.

@@ -1,5 +1,7 @@
 # `catena up` was never ready after a node was removed
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** the model tester of the operator's tools.
 
 **How it showed.** It printed "node4 is not up yet" for ever.

@@ -1,5 +1,7 @@
 # After the loss of its home, a commit ran again where no guest had a trace
 
+Area: request IDs. State: fixed.
+
 **Found by** a model tester, and by reading.
 
 **How it showed.** A retry paid again after `accept-loss`: if it was an update's run with other guests, if the commit was from level 1, or if the guests had come from an export.

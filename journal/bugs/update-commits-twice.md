@@ -1,5 +1,7 @@
 # One TypeScript update committed two runs
 
+Area: clients. State: fixed.
+
 **Found by** a model tester.
 
 **How it showed.** With a delayed commit and `forget-ids` during the call, it paid 200 for 100.

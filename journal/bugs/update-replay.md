@@ -1,5 +1,7 @@
 # A repeated update said that nothing had changed
 
+Area: clients. State: fixed.
+
 **Found by** the model tester of the clients, and the model tester who checked clients' records.
 
 **How it showed.** `UpdateWithID` under an applied ID returned invalid or conflict if its function now made an invalid read or change, or kept losing in its reads. A caller who believed that would order again.

@@ -1,5 +1,7 @@
 # Updates of one key in a guest collapsed
 
+Area: several partitions. State: fixed.
+
 **Found by** the model tester of clients.
 
 **How it showed.** Of 300 updates at once, under 100 applied in 10 s. With that partition as the home all did.

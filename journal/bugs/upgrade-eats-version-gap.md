@@ -1,5 +1,7 @@
 # Versions can go back in a cluster that release 0.4.0 had rebuilt
 
+Area: upgrades. State: fixed.
+
 **Found by** the model tester of the rebuild's fixes. [Counting versions by one place](restarts-disorder-versions.md) caused it.
 
 **How it showed.** Release 0.4.0 rebuilt the service. After the upgrade a shard took a write, lost all its disks and accepted the loss. Its versions rose by at most a twentieth of 2^48, and fell in one of four clusters with four old rebuilds. None repeated.

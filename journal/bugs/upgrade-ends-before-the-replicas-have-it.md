@@ -1,5 +1,7 @@
 # `catena upgrade` ended before the shards were at the new level
 
+Area: upgrades. State: fixed.
+
 **Found by** `TestLevel1TakesNothingThatHasLeftLevel2`, in one run of ten [with the map delayed](../tests-that-fail-now-and-then.md).
 
 **How it showed.** A backup that was taken after the upgrade, and after a write, was of level 1.

@@ -1,5 +1,7 @@
 # `verify` never ended
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** the model tester of backups.
 
 **How it showed.** With a paused head, or with a dead member and no membership service, the command ran for ever.

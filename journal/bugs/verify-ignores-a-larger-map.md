@@ -1,5 +1,7 @@
 # `verify` gave up on a shard after a split
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** the promise checker's mixed run.
 
 **How it showed.** A shard split while the command ran, and another got a new head. The command kept asking the old one, and exited with 1.

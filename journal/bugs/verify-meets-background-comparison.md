@@ -1,5 +1,7 @@
 # `verify` failed while a background comparison ran
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** the model tester of the operator's tools.
 
 **How it showed.** With `--verify-every 3s`, the command gave up on a shard after 2 s and exited with 1.

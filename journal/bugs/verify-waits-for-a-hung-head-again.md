@@ -1,5 +1,7 @@
 # Verify waited for a hung head again for each of its shards
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** a model tester, as a lead.
 
 **How it showed.** After a head hung during `catena verify`, each pair of its shards took 11 s, although other nodes had long taken them over.

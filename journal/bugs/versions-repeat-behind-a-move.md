@@ -1,5 +1,7 @@
 # Two heads issued the same versions behind a step of a move
 
+Area: resharding. State: fixed.
+
 **What was wrong.** A new head skips 2^24 versions, which covers what the last one can have counted up without a commit. But a step of a move leaps to another shard's version. A head logged an acquire and failed, and its successor took the same acquire and leapt to the same number. A forced recovery then went on from the first head's log, and committed versions that other writes had had. A guard from the lost history could have held. Offers, pieces, reclaims and surveys leap too.
 
 **How it showed.** Seed 2010065. The ceiling after a loss was the first suspect, and had no part in it: inherited entries come before any survey.

@@ -1,5 +1,7 @@
 # A wait let a rolling restart go on beside a stalled node
 
+Area: commands and monitoring. State: fixed.
+
 **Found by** a model tester of the default settings.
 
 **How it showed.** Among 50 nodes, one had lost its places for being slow, and then its disk stalled. `catena wait` exited with 0, and the next stop left a shard with one full copy.

@@ -1,5 +1,7 @@
 # Clones that had been turned away took over after a power cut
 
+Area: recovery. State: fixed.
+
 **Found by** a model tester of the rules for names.
 
 **How it showed.** Three clones were refused while their originals ran, and a value went from 100 to 700. Then the originals were killed. The clones took the names, reads gave 100 with no alarm, and the restarted originals were turned away.

@@ -1,5 +1,7 @@
 # Four choices each judged weak nodes in their own way
 
+Area: failover and repair. State: open.
+
 **Found by** the [runs on many machines](../weak-machines.md). A model reviewer proposed one ranking for all of them, which is `plan/standing.go`.
 
 | How it showed | Cause | Fix | Test |

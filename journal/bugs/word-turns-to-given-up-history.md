@@ -1,5 +1,7 @@
 # An accepted loss turns to the history that was given up
 
+Area: recovery. State: fixed.
+
 **Found by** a model tester of [the earlier fix](rebuild-picks-closed-chain.md).
 
 **How it showed.** The operator stopped one history's nodes, accepted the loss, and started them before the shard had opened. It waited again. When the chosen nodes later restarted, it opened on the other history.

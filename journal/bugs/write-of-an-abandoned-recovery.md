@@ -1,5 +1,7 @@
 # A write that only an abandoned recovery had committed was erased
 
+Area: recovery. State: fixed.
+
 **Found by** the simulator, with seed 24949, in the new rules for recoveries.
 
 **How it showed.** After two `accept-loss` commands, a returning node dropped a committed write with no alarm.

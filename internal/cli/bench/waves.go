@@ -10,7 +10,7 @@ import (
 
 // Waves are bursts of saves of mixed sizes, beside the steady traffic.
 type Waves struct {
-	Every  time.Duration `placeholder:"30s" help:"Add a wave of saves of 1 KiB to 1 MiB this often, as when a season ends."`
+	Every  time.Duration `placeholder:"DURATION" help:"Add a wave of saves of 1 KiB to 1 MiB this often, as when a season ends."`
 	Length time.Duration `default:"5s" help:"How long a wave's saves keep falling due."`
 	Rate   float64       `default:"1000" help:"Saves that fall due each second of a wave."`
 }
