@@ -308,7 +308,7 @@ Those of 0.5.0 are read as they are, and a cluster keeps to them until `catena u
 - **A read or a commit with many range guards no longer stops its shard's other partitions,** as it did for 10 s beside a stream of saves. Such a read takes longer while its partition is written.
 - **A node with many shards keeps to `--memory` in a flood of the greatest values.** It collects garbage more often then, and its joiners fetch fewer batches at once.
 - **A node keeps to `--memory` while many of its chains are stopped.** Each kept one large write or moved value, which took a node of 256 MiB with 96 shards to 398. Most such writes now end as retryable. If stopped chains still come to fill the node, its other large calls wait.
-- When the tables are full, shards get room in the order in which they asked. A small write could wait for over 10 s behind other shards' large ones. While chains are slow, a node also admits no more large writes than it has memory for, takes the entries that it has turned away in order, and first flushes the shards that wait. A small write [can still wait for seconds](../docs/known-issues.md) behind a large one of its own shard.
+- When the tables are full, shards get room in the order in which they asked. A small write could wait for over 10 s behind other shards' large ones. While chains are slow, a node also admits no more large writes than it has memory for, takes the entries that it has turned away in order, and first flushes the shards that wait. A small write [can still wait for seconds](../docs/decide/known-issues.md) behind a large one of its own shard.
 - The reserve works on an ext4 whose share for root has been used, and a delete there frees its space behind a large flush. There it takes 512 KiB and 64 KiB a shard more on a node, and up to 32 MiB more on a member.
 - Surveys for dead data take turns as background work, and no longer stall all chains every 15 s.
 - Long names of partitions, and long keys, no longer take a node to several times `--memory`. Nodes under about 1 GiB write smaller tables.

@@ -51,7 +51,7 @@ Seven were weaker, and are restored. None showed a bug in the product.
 
 ## A restore to a time
 
-Two tests expected failures for orders that [are not guaranteed](../docs/guarantees.md#not-guaranteed). They now restore, and demand what is promised. Commits in turn come back as a prefix. Amid overlapping commits, a restore has all that were answered and none that were sent later. Both fail if a restore goes 400 ms too far. With wrong clocks the commits are 2 s apart, which assumes that each node has made one trip to the service in about a second.
+Two tests expected failures for orders that [are not guaranteed](../docs/decide/guarantees.md#not-guaranteed). They now restore, and demand what is promised. Commits in turn come back as a prefix. Amid overlapping commits, a restore has all that were answered and none that were sent later. Both fail if a restore goes 400 ms too far. With wrong clocks the commits are 2 s apart, which assumes that each node has made one trip to the service in about a second.
 
 ## Later changes
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 FOLDER = Path(__file__).resolve().parent.parent / "journal/bugs"
 STATES = {
-    "open": "All or a part of it is among [the known issues](../../docs/known-issues.md).",
+    "open": "All or a part of it is among [the known issues](../../docs/decide/known-issues.md).",
     "fixed with a limit": "The entry says what the fix left, which a later entry may have mended.",
     "not changed": "It was no bug, or its cure was judged worse.",
     "fixed": "",

@@ -2,7 +2,7 @@
 
 Each bug has a file, with its area and its state below the title. `scripts/index-bugs.py` writes this page from those.
 
-- **Open.** All or a part of it is among [the known issues](../../docs/known-issues.md).
+- **Open.** All or a part of it is among [the known issues](../../docs/decide/known-issues.md).
 - **Fixed with a limit.** The entry says what the fix left, which a later entry may have mended.
 - **Not changed.** It was no bug, or its cure was judged worse.
 

@@ -10,7 +10,7 @@ Area: recovery. State: fixed.
 
 **Fix.** A record keeps the last runs of all removed nodes of its name, and any folder that lists one is refused. The map and the nodes' folders have them too, so [a rebuild](removed-node-counts.md) does not take the removed folder for its namesake, and keeps refusing it. After a rebuild, another folder with copies that comes under a removed name is refused like that of any node which the rebuild was not told of.
 
-A name that was used again under release 0.4.0 is not protected, since the state has no trace of the removed node. That release stored the removal in no node's folder either. So the removed folder registers just as the node's own does after a start on another volume, which must be let in. Its copies are judged like those of any old folder, and [the guarantees](../../docs/guarantees.md#not-guaranteed) name the case. The fix also left [a node of which the service knows no run](removed-unseen-node-returns.md).
+A name that was used again under release 0.4.0 is not protected, since the state has no trace of the removed node. That release stored the removal in no node's folder either. So the removed folder registers just as the node's own does after a start on another volume, which must be let in. Its copies are judged like those of any old folder, and [the guarantees](../../docs/decide/guarantees.md#not-guaranteed) name the case. The fix also left [a node of which the service knows no run](removed-unseen-node-returns.md).
 
 **Test.** `TestARemovedFolderStaysOutOnceItsNameIsUsedAgain` failed before, and the tester's script passes.
 

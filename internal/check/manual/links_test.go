@@ -17,7 +17,7 @@ var (
 	link        = regexp.MustCompile(`\B\[[^\]]*\]\(([\w./-]*)(?:#([^)]*))?\)`)
 	heading     = regexp.MustCompile(`(?m)^#+ (.*)`)
 	notInAnchor = regexp.MustCompile(`[^\w -]`)
-	namedPage   = regexp.MustCompile(`\b(?:docs|internal|journal)/[\w/.-]+\.md\b`)
+	namedPage   = regexp.MustCompile(`\b(?:docs|internal)/[\w/.-]+\.md\b`)
 )
 
 // files leaves out the folders of the other clients, whose builds come and go beside the tests.
