@@ -1,0 +1,79 @@
+using System.Text.Json;
+using System.Text.Json.Nodes;
+
+namespace Catena.Net;
+
+/// <summary>
+/// Fetches the change feed, and goes on from the last cursor at another node after any failure that may pass.
+/// Each page is asked for when the caller wants it, so an empty one is as fresh as a read.
+/// </summary>
+internal sealed class Follower(Nodes nodes, FeedStart start, Writer filter, TimeSpan patience, CancellationToken closing) : IDisposable
+{
+    private const int QuietWaitMs = 1000;
+    // A node may work on a page for so long, as on a long way with nothing wanted on it. Pings show that it is alive.
+    private static readonly TimeSpan LongestPage = TimeSpan.FromSeconds(13);
+
+    private Contact? contact;
+    private Target? last;
+    private int? waitMs;
+
+    public async Task<Batch> NextAsync(TimeSpan deadline, CancellationToken cancellation)
+    {
+        using var stop = CancellationTokenSource.CreateLinkedTokenSource(cancellation, closing);
+        for (var failures = 0; ; failures++)
+        {
+            try
+            {
+                stop.Token.ThrowIfCancellationRequested();
+                return await FetchAsync(Clock.Min(patience * (1 << Math.Min(failures, 10)), Dispatcher.MaxPatience), stop.Token);
+            }
+            catch (Exception error) when (error is not CatenaException or RetryableException)
+            {
+                if (stop.IsCancellationRequested) throw cancellation.IsCancellationRequested ? Dispatcher.Cancelled() : Dispatcher.Closed();
+                nodes.CheckCluster();
+                var late = Clock.Now > deadline;
+                if (error is UnreachableException { Stranger: { } stranger } none && (none.Hopeless || late)) throw new WrongClusterException(stranger);
+                if (late) throw new RetryableException($"the time ran out: {error.GetBaseException().Message}", Reason.Deadline);
+            }
+            Dispose();
+            await Clock.PauseAfter(failures, stop.Token).ConfigureAwait(ConfigureAwaitOptions.SuppressThrowing);
+        }
+    }
+
+    public void Dispose()
+    {
+        contact?.Http.Dispose();
+        contact = null;
+    }
+
+    /// <summary>Under its short name, a call fails in JSON, whatever the request's form.</summary>
+    private static CatenaException FailureOf(byte[] body)
+    {
+        var failure = JsonNode.Parse(body) ?? throw new JsonException("the answer is not that of a node");
+        T Named<T>(string field) where T : struct => Enum.TryParse(((string?)failure[field])?.Replace("_", ""), ignoreCase: true, out T value) ? value : default;
+        var (outcome, message) = (Named<Outcome>("outcome"), (string?)failure["message"] ?? "");
+        // The address has passed to another cluster since the greeting, and another node may do.
+        var moved = (string?)failure["code"] == "failed_precondition";
+        return CatenaException.Of(outcome is Outcome.Invalid or Outcome.TooOld && !moved ? outcome : Outcome.Retryable, message, Named<Reason>("reason"));
+    }
+
+    private async Task<Batch> FetchAsync(TimeSpan allowed, CancellationToken stop)
+    {
+        contact ??= await nodes.ConnectAsync(last, pingTimeout: allowed, stop);
+        nodes.Refresh(last = contact.Target);
+        nodes.CheckCluster();
+        using var limit = CancellationTokenSource.CreateLinkedTokenSource(stop);
+        limit.CancelAfter(LongestPage + allowed);
+        using var request = new ReadOnlyMemoryContent(new Writer().Append(start.Field).Append(filter).Number(13, waitMs).Written);
+        request.Headers.ContentType = new("application/proto");
+        using var response = await contact.Http.PostAsync("/v1/changes", request, limit.Token);
+        var body = await response.Content.ReadAsByteArrayAsync(limit.Token);
+        if (!response.IsSuccessStatusCode) throw FailureOf(body);
+        nodes.CheckCluster();
+        var page = new Fields(body);
+        var batch = new Batch([.. page.Messages(4).Select(txn => new Transaction(txn))], page.Text(5) ?? throw new InvalidDataException("a page has no cursor"), page.Flag(6));
+        start = FeedStart.Cursor(batch.Cursor);
+        if (batch.CaughtUp) waitMs = QuietWaitMs;
+        return batch;
+    }
+}

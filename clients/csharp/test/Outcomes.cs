@@ -1,0 +1,185 @@
+using Catena.Net;
+using static Catena.Tests.Check;
+using static Catena.Tests.Fake;
+
+namespace Catena.Tests;
+
+/// <summary>What the client sends and reports for each series of answers.</summary>
+internal sealed class Outcomes
+{
+    private static readonly Writer Lost = Failure(Outcome.Unknown, Reason.Deadline), Busy = Failure(Outcome.Retryable, Reason.Overloaded),
+        Frozen = Failure(Outcome.Retryable, Reason.Frozen), Conflict = Failure(Outcome.Conflict);
+
+    public async Task EachAttemptHasTheSameIdAndBeginning()
+    {
+        var node = new Fake(Busy, Lost, Break, Frozen, Applied);
+        using var client = node.Client();
+        var txn = Trade();
+        await Throws<UnknownException>(client.CommitAsync(txn));
+        await Task.Delay(10);
+        Equal((await client.CommitAsync(txn)).Version, 7UL);
+        Same(node.Commits.Select(commit => (commit.Text(2), commit.Number(8)!.Value)), Enumerable.Repeat(((string?)"order", node.Commits[0].Number(8)!.Value), 5));
+    }
+
+    public async Task OnlyARecordedOutcomeEndsADoubt()
+    {
+        (Writer, Outcome, Outcome)[] endings =
+        [
+            (Frozen, Outcome.Retryable, Outcome.Unknown),
+            (Conflict, Outcome.Conflict, Outcome.Unknown),
+            (Failure(Outcome.Invalid, Reason.BadRequest), Outcome.Invalid, Outcome.Unknown),
+            (Failure(Outcome.Invalid, Reason.IdReused), Outcome.Invalid, Outcome.Invalid),
+            (Failure(Outcome.Refused, Reason.Missing), Outcome.Refused, Outcome.Refused),
+            (Failure(Outcome.TooOld), Outcome.TooOld, Outcome.TooOld),
+            (Failure((Outcome)99, Reason.Frozen), Outcome.Unknown, Outcome.Unknown),
+            (new Writer(), Outcome.Unknown, Outcome.Unknown),
+            (new Writer().Data(4, [0xff]), Outcome.Unknown, Outcome.Unknown),
+        ];
+        foreach (var (last, sure, doubtful) in endings)
+        {
+            foreach (var (first, want) in new[] { (Busy, sure), (Lost, doubtful), (Break, doubtful) })
+            {
+                using var client = new Fake(first, last).Client();
+                // The doubt stays with the transaction.
+                foreach (var txn in Enumerable.Repeat(Trade(), 2))
+                {
+                    var error = await Throws<CatenaException>(client.CommitAsync(txn));
+                    Equal((error.Outcome, error.Id), (want, txn.Id));
+                }
+            }
+        }
+    }
+
+    public async Task ACallTakesOneOfferAndNoneInDoubt()
+    {
+        var (first, second) = (Failure(Outcome.TooOld, offer: 1000), Failure(Outcome.TooOld, offer: 2000));
+        var (node, txn) = (new Fake(first, second, Applied), Trade());
+        using (var client = node.Client())
+        {
+            await Throws<TooOldException>(client.CommitAsync(txn));
+            await client.CommitAsync(txn);
+            Same(node.Commits[1..].Select(commit => commit.Number(8)), [1000, 1000]);
+        }
+        foreach (var earlier in new[] { Lost, Break, Applied })
+        {
+            using var client = new Fake(earlier, first, Applied).Client();
+            txn = Trade();
+            if (earlier == Applied) await client.CommitAsync(txn);
+            await Throws<TooOldException>(client.CommitAsync(txn));
+        }
+    }
+
+    public async Task ACancelledWriteIsUnknownOnceItIsSent()
+    {
+        var (node, txn) = (new Fake(Silence, Silence, Silence, Frozen), Trade());
+        using var client = node.Client();
+        using var source = new CancellationTokenSource();
+        Task write = client.CommitAsync(txn, source.Token), read = client.GetAsync("p", "k", source.Token), update = client.UpdateAsync("p", AddOne, source.Token);
+        await Until(() => node.Calls.Count == 3);
+        source.Cancel();
+        await Throws<UnknownException>(write);
+        await Throws<UnknownException>(update);
+        await Throws<OperationCanceledException>(read);
+        await Throws<UnknownException>(client.CommitAsync(txn, source.Token));
+        await Throws<UnknownException>(client.UpdateAsync("p", "shared", AddOne, source.Token));
+        await Throws<OperationCanceledException>(client.CommitAsync(Trade(), source.Token));
+        await Throws<OperationCanceledException>(client.UpdateAsync("p", AddOne, source.Token));
+        await Throws<UnknownException>(client.CommitAsync(txn));
+        Equal(node.Calls.Count, 4);
+    }
+
+    public async Task DisposingLeavesOnlyASentWriteUnknown()
+    {
+        var node = new Fake(Silence);
+        var client = node.Client();
+        Task write = client.CommitAsync(Trade()), read = client.GetAsync("p", "k");
+        await Until(() => node.Calls.Count == 2);
+        client.Dispose();
+        await Throws<UnknownException>(write);
+        await Throws<RetryableException>(read);
+        await Throws<RetryableException>(client.CommitAsync(Trade()));
+        await Throws<UnknownException>(client.ResolveAsync("p", "order"));
+    }
+
+    public async Task TheDeadlineEndsACall()
+    {
+        using var client = new Fake(Silence).Client(options: Patient with { Timeout = TimeSpan.FromMilliseconds(100) });
+        // On a slow machine the time can run out before the call is sent.
+        Task call;
+        while (await Ending(call = client.CommitAsync(Trade())) is RetryableException) { }
+        await Throws<UnknownException>(call, "the time ran out");
+    }
+
+    public async Task ASilentNodeIsLeft()
+    {
+        using var client = new Fake(Silence, Applied).Client(options: Patient with { Patience = TimeSpan.FromMilliseconds(100) });
+        Equal((await client.CommitAsync(Trade())).Version, 7UL);
+    }
+
+    public async Task AClientOutlivesTheNodeThatItWasGiven()
+    {
+        var node = new Fake(Applied);
+        using var client = node.Client();
+        await client.CommitAsync(Trade());
+        await Until(() => client.Nodes.KnowsPeers);
+        node.Dead = Ours;
+        await client.CommitAsync(Trade());
+        Equal(node.Calls[^1].Address, Peer);
+    }
+
+    public async Task AnUpdateInDoubtResolvesBeforeItGivesUp()
+    {
+        foreach (var (last, want) in new[] { (Applied, null), (Failure(Outcome.Refused, Reason.Cancelled), typeof(FormatException)), (Frozen, typeof(UnknownException)) })
+        {
+            var (node, runs) = (new Fake(Lost, Conflict, last), 0);
+            using var client = node.Client();
+            Equal((await Ending(client.UpdateAsync("p", run => runs++ == 0 ? AddOne(run) : throw new FormatException())))?.GetType(), want);
+            Equal(node.Calls[2].Call.Message(3)!.Text(3), node.Commits[0].Text(3));
+        }
+    }
+
+    public async Task AnotherClusterGetsNoCall()
+    {
+        var (node, pinned) = (new Fake(Applied), Patient with { ClusterId = "ours" });
+        using Client astray = node.Client(Theirs, pinned), both = node.Client($"{Theirs},{Ours}", pinned), unpinned = node.Client($"{Theirs},{Ours}");
+        await Throws<WrongClusterException>(astray.CommitAsync(Trade()), "belongs to theirs");
+        await Throws<WrongClusterException>(astray.ChangesAsync(FeedStart.Now).ToList(), "belongs to theirs");
+        await Throws<WrongClusterException>(unpinned.CommitAsync(Trade()), "correct the addresses");
+        await both.CommitAsync(Trade());
+        Same(node.Calls.Select(call => call.Address == Theirs), [false]);
+    }
+
+    public async Task BadInputIsNamedAndNothingIsSent()
+    {
+        var (node, txn) = (new Fake(Applied), new Txn("p"));
+        using var client = node.Client();
+        (string, Func<object>)[] mistakes =
+        [
+            ("partition is empty", () => new Txn("")),
+            ("partition is null", () => client.ResolveAsync(null!, "order")),
+            ("key or value is null", () => txn.Put("k", (string)null!)),
+            ("lone surrogate", () => txn.Put("\ud800", "v")),
+            ("spend is negative", () => txn.Spend("k", -1)),
+            ("ttl must be above 0", () => txn.PutFor("k", "v", TimeSpan.Zero)),
+            ("request ID is null", () => txn.WithId(null!)),
+            ("request ID is empty", () => txn.WithId("")),
+            ("over the limit of 128", () => txn.WithId(new string('é', 65))),
+            ("version 7", () => RequestId.Expiring("8c0f6b1e-3f5a-4c1d-9b7e-2a6d4e8f0c13")),
+            ("condition is null", () => txn.Require(Condition.Exists("k"), null!)),
+            ("limit is negative", () => new Scan { Limit = -1 }),
+            ("not HOST:PORT", () => node.Client("http://db1:7400")),
+            ("cluster ID is empty", () => node.Client(Ours, new() { ClusterId = "" })),
+            ("cannot use", () => node.Client(Ours, new() { Tls = new("", "", "") })),
+            ("timeout must be", () => node.Client(Ours, new() { Timeout = Timeout.InfiniteTimeSpan })),
+            ("over the limit of 8 MiB", () => client.CommitAsync(new Txn("p").Put("k", new byte[10 << 20]))),
+            ("no share 4 of 4", () => client.ChangesAsync(FeedStart.Now, new() { Share = (4, 4) }).ToList()),
+        ];
+        foreach (var (message, mistake) in mistakes) await Throws<InvalidException>(Task.Run(() => mistake() as Task ?? Task.CompletedTask), message);
+        await client.CommitAsync(txn);
+        Same(node.Calls.Select(one => one.Call.Message(1)!.Messages(4).Count()), [0]);
+    }
+
+    private static Txn Trade() => new Txn("p").WithId("order").Spend("gold", 1);
+
+    private static Task AddOne(Run run) => Task.FromResult(run.Add("n", 1));
+}
