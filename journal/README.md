@@ -1,6 +1,6 @@
 # The journal
 
-Each entry is one design decision: the problem, the options with their numbers, and what failed. An entry tells how things stood when it was written. [The manual](../docs/README.md) says how they stand now.
+Each entry is one design decision: the problem, the options with their numbers, and what failed. An entry tells how things stood when it was written, and one that is marked *Superseded* names what replaced it. [The manual](../docs/README.md) says how they stand now.
 
 Each bug has a short file, and [their index](bugs/README.md) lists them by area and state.
 
@@ -9,12 +9,12 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | Entry | Subject |
 |---|---|
 | [chain-protocol](chain-protocol.md) | The choices that chain replication leaves open |
-| [commit-path](commit-path.md) | The way of a write through a node, and what each step costs |
+| [commit-path](commit-path.md) | The way of a write through a node, and what each step costs. *Superseded in part* |
 | [one-way-into-the-log](one-way-into-the-log.md) | Why every entry comes from the executor, as tagged records |
 | [request-ids](request-ids.md) | How a retry finds its outcome |
 | [write-back-tables](write-back-tables.md) | Tables in memory, in the place of Pebble's memtable |
 | [membership-service](membership-service.md) | How the service survives its own disks, and how maps spread |
-| [simulator](simulator.md) | How rare orders of faults are found |
+| [simulator](simulator.md) | How rare orders of faults are found. *Superseded in part* |
 
 ## What callers can do
 
@@ -26,7 +26,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [batches](batches.md) | Batches and streams for other languages |
 | [reads](reads.md) | Confirmed reads against leases |
 | [scans](scans.md) | Scans that cost what they return |
-| [consistent-scans](consistent-scans.md) | A consistent scan in linear time |
+| [consistent-scans](consistent-scans.md) | A consistent scan in linear time. *Superseded in part* |
 | [small-operations](small-operations.md) | Reverse scans, counts, gets in a commit, and peeks |
 | [several-partitions](several-partitions.md) | The protocol of calls over several partitions |
 | [cheaper-holds](cheaper-holds.md) | What a crossing trade costs, and how a call passes a held credit |
@@ -34,7 +34,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [whole-pages-and-other-languages](whole-pages-and-other-languages.md) | Why a page that is cut short is an error, and how the schema compiles in Java and C# |
 | [one-fence](one-fence.md) | One pure function decides whether a call runs, replays or is refused |
 | [expiry](expiry.md) | Keys that expire |
-| [named-ids](named-ids.md) | Named IDs that end |
+| [named-ids](named-ids.md) | Named IDs that end. *Superseded in part* |
 | [change-feed](change-feed.md) | The change feed |
 | [ordinary-mistakes](ordinary-mistakes.md) | Slips in game code that used to corrupt an economy |
 | [seeds](seeds.md) | Which cluster a list of addresses leads to |
@@ -47,7 +47,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 
 | Entry | Subject |
 |---|---|
-| [baseline](baseline.md) | The first build that ran trades |
+| [baseline](baseline.md) | The first build that ran trades. *Superseded* |
 | [bench](bench.md) | The load generator |
 | [kestrel-shape](kestrel-shape.md) | A benchmark with saves and logins |
 | [rounds](rounds.md) | Working in clocked rounds |
@@ -61,7 +61,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [node-log](node-log.md) | One log for all of a node's shards |
 | [large-values](large-values.md) | Keeping large values out of merges |
 | [write-once](write-once.md) | Writing a save once |
-| [saves-ahead](saves-ahead.md) | Sending saves ahead of their commit |
+| [saves-ahead](saves-ahead.md) | Sending saves ahead of their commit. *Superseded* |
 | [one-lane](one-lane.md) | What the slowest trades wait for: the disk's queue, discards and garbage |
 | [two-rounds](two-rounds.md) | Two rounds of the log in flight, and the period of a busy node |
 | [garbage](garbage.md) | Why three busy nodes collected garbage ever more often, and what else limits them |
@@ -71,15 +71,15 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [ingestion-gap](ingestion-gap.md) | One state for all readers during a flush |
 | [beside-foundationdb](beside-foundationdb.md) | The same trade on FoundationDB |
 | [figures-of-0.6.0](figures-of-0.6.0.md) | All runs that the manual gave for that release |
-| [earlier-figures](earlier-figures.md) | Runs of earlier builds |
-| [unrepeated-runs](unrepeated-runs.md) | The peers, cold data and other cases, as earlier releases ran them |
+| [earlier-figures](earlier-figures.md) | Runs of earlier builds. *Superseded* |
+| [unrepeated-runs](unrepeated-runs.md) | The peers, cold data and other cases, as earlier releases ran them. *Superseded* |
 
 ## Limits of a node
 
 | Entry | Subject |
 |---|---|
-| [memory](memory.md) | Memory under overload |
-| [ledger](ledger.md) | One ledger for memory. The credit for clients that it describes [was removed](bugs/credit.md) |
+| [memory](memory.md) | Memory under overload. *Superseded in part* |
+| [ledger](ledger.md) | One ledger for memory. *Superseded in part* |
 | [overload](overload.md) | What an overloaded head does first |
 | [fair-shares](fair-shares.md) | A busy partition beside a quiet one |
 | [open-files](open-files.md) | Sharing out open files |
@@ -104,7 +104,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [two-racks](two-racks.md) | Why a chain needs two racks |
 | [names](names.md) | Clones, and who holds a name |
 | [damaged-files](damaged-files.md) | What proves a loss |
-| [late-nodes](late-nodes.md) | A late node is not a failed one |
+| [late-nodes](late-nodes.md) | A late node is not a failed one. *Superseded in part* |
 | [forced-recoveries](forced-recoveries.md) | One rule for every forced recovery |
 | [traces-go-home](traces-go-home.md) | After a forced recovery, a home learns what its guests applied |
 | [one-history-after-a-restart](one-history-after-a-restart.md) | What a restarted or rebuilt service waits for, and why an operator's word lapses |
@@ -114,20 +114,20 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [dark-members](dark-members.md) | Restarting the service without some members |
 | [membership-rebuild](membership-rebuild.md) | Rebuilding the service from the nodes |
 | [limits-without-evidence](limits-without-evidence.md) | Losses that nothing can detect |
-| [failure-runs](failure-runs.md) | Runs of the fault scenarios |
+| [failure-runs](failure-runs.md) | Runs of the fault scenarios. *Superseded* |
 
 ## Large clusters
 
 | Entry | Subject |
 |---|---|
-| [placement](placement.md) | Which nodes get a shard |
+| [placement](placement.md) | Which nodes get a shard. *Superseded in part* |
 | [even-machines](even-machines.md) | Placing shards by bytes and calls |
 | [ownership](ownership.md) | Which shard has a partition |
 | [moving-ranges](moving-ranges.md) | How a range goes from one shard to another |
 | [partitions](partitions.md) | Finding large and hot partitions |
 | [signs-of-life](signs-of-life.md) | Fewer heartbeats and links |
 | [sparse-streams](sparse-streams.md) | What a call costs as a cluster grows, and gathering calls that are late anyway |
-| [twelve-machines](twelve-machines.md) | Twelve separate machines |
+| [twelve-machines](twelve-machines.md) | Twelve separate machines. *Superseded in part* |
 | [scale](scale.md) | What broke at each size |
 | [scale-runs](scale-runs.md) | The large runs, against their targets |
 
@@ -135,14 +135,14 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 
 | Entry | Subject |
 |---|---|
-| [limits-of-space-and-memory](limits-of-space-and-memory.md) | What is left of the guards, full disks and small nodes |
-| [life-of-an-id](life-of-an-id.md) | The fence that an ID leaves, however it goes |
+| [limits-of-space-and-memory](limits-of-space-and-memory.md) | What is left of the guards, full disks and small nodes. *Superseded in part* |
+| [life-of-an-id](life-of-an-id.md) | The fence that an ID leaves, however it goes. *Superseded in part* |
 | [partition-lock](partition-lock.md) | How a shard decides each step of a partition's restore |
 | [unnamed-racks-and-removed-nodes](unnamed-racks-and-removed-nodes.md) | Two defaults that stay |
-| [backup](backup.md) | Backup and restore |
+| [backup](backup.md) | Backup and restore. *Superseded in part* |
 | [backups-in-pieces](backups-in-pieces.md) | Backups that outlast restarts, and that the nodes write to a store |
 | [times-in-order](times-in-order.md) | Which clock gives a commit its time, so that a restore to any time is a past state |
-| [archive](archive.md) | Continuous backup, restore to a time or of one partition, and the standby |
+| [archive](archive.md) | Continuous backup, restore to a time or of one partition, and the standby. *Superseded in part* |
 | [ceding-and-backlog](ceding-and-backlog.md) | Why a promotion writes into the old cluster's logs, and why an archive's backlog is held |
 | [refills-and-imports](refills-and-imports.md) | What a refill, an import and a copy must bring |
 | [a-loss-in-a-whole-export](a-loss-in-a-whole-export.md) | Why a whole export's loss goes to every shard |
@@ -150,7 +150,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [freeze](freeze.md) | Stopping a cluster's writes |
 | [retiring](retiring.md) | Retiring a cluster |
 | [rolling-restart](rolling-restart.md) | The longest wait in a rolling restart |
-| [releases](releases.md) | Keeping releases from mixing by accident |
+| [releases](releases.md) | Keeping releases from mixing by accident. *Superseded in part* |
 | [release-notes](release-notes.md) | Every change and format of each release |
 | [levels](levels.md) | Upgrading node by node |
 | [settings](settings.md) | Settings that were misread in silence |
@@ -161,7 +161,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | Entry | Subject |
 |---|---|
 | [closing-the-known-losses](closing-the-known-losses.md) | The fixes after 0.7.0: what testers found in them, the checks, and the score |
-| [where-features-meet](where-features-meet.md) | The hunt for bugs after 0.6.0: what was checked, and what is open |
+| [where-features-meet](where-features-meet.md) | The hunt for bugs after 0.6.0: what was checked, and what is open. *Superseded in part* |
 | [mixed-run](mixed-run.md) | The promise checker with all features at once, and which check catches each undone fix |
 | [simulator-mixes](simulator-mixes.md) | IDs, restores, moves and the feed in the simulator |
 | [simulated-store](simulated-store.md) | The real store in the simulator |
@@ -169,11 +169,11 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [independent-check](independent-check.md) | A checker written from the documents alone |
 | [fault-coverage](fault-coverage.md) | Faults that other stores shipped |
 | [storage-records](storage-records.md) | Old records on storage, on real processes |
-| [open-bugs-marked](open-bugs-marked.md) | Tests for open bugs |
+| [open-bugs-marked](open-bugs-marked.md) | Tests for open bugs. *Superseded in part* |
 | [ci-time](ci-time.md) | Where CI's time went, and tests that rested on a calm machine |
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and how to find such tests |
 | [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | Delays that make the tests' races likely |
-| [ids-after-a-loss](ids-after-a-loss.md) | What the rules for IDs serve, and what a loss does to them |
+| [ids-after-a-loss](ids-after-a-loss.md) | What the rules for IDs serve, and what a loss does to them. *Superseded in part* |
 | [owners](owners.md) | Who finishes each lock, hold and move |
 | [review-tests-of-level-3](review-tests-of-level-3.md) | Whether the tests of level 3 are as strict as those of 0.7.0 |
 | [changed-tests](changed-tests.md) | Whether the latest changed tests are as strict |

@@ -1,5 +1,7 @@
 # The archive, restore to a time, and the standby
 
+**Superseded in part.** The shard now [decides each step of a partition's restore](partition-lock.md), and [a promotion closes the old cluster](ceding-and-backlog.md).
+
 ## The problem
 
 Back-to-back full backups of 3 TB would lose an hour of purchases with the data centre, or with one bad `clear`, and nothing could go back twenty minutes. The options below were reasoned about, and only the chosen ones built.

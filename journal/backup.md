@@ -1,5 +1,7 @@
 # Backup and restore
 
+**Superseded in part.** Backups are now taken [in pieces, by the nodes](backups-in-pieces.md).
+
 The timings are [below](#the-first-timings). They were taken on saturated cores, so no choice below rests on them. The alternatives were reasoned about, not built, except as the deliberate faults in the last table.
 
 ## One instant across shards

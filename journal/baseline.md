@@ -1,5 +1,7 @@
 # The baseline
 
+**Superseded.** [The page on performance](../docs/decide/performance.md) has the current figures.
+
 The baseline is commit `9b059aca988bbf38cb8b6ad77c020a88988a31ac`, the first at which `catena up` and `catena bench trade` ran trades from start to finish with a passing audit. Later versions are measured against it with the same two commands.
 
 Its `bench trade` keeps 16,384 calls in flight at the peak, which is too few to fill twelve cores. Pass `--in-flight 65536`, the later default, to both sides of a comparison.

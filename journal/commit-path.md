@@ -1,5 +1,7 @@
 # The commit path
 
+**Superseded in part.** A node now works in [rounds](rounds.md).
+
 The node was designed around one guess: at these rates the cost is in messages, wake-ups and cache misses, not in bytes or logic. So a client frame holds calls for one shard and is handed on unparsed, a replica is one goroutine that takes all its events as a batch, and the head lets only two small entries be in flight, so that batches grow by themselves with the load. The first cluster reached 620,000 to 770,000 trades/s, but at 500,000 its p99 was 70 to 356 ms.
 
 [Rounds](rounds.md) have since replaced the visits, the log's pause and the limit of two entries.

@@ -1,5 +1,7 @@
 # A consistent scan in linear time
 
+**Superseded in part.** Long reads now run in [slices](fair-shares.md).
+
 `ScanAll` sent each page's guard with every later page, and the replica summed all of those ranges again under its lock. Pages were 8 MiB. Once the earlier keys passed the 48 MiB that a request may read from disk, the scan failed as invalid.
 
 The giving way and the favoured scan below have since been replaced by [slices](fair-shares.md).

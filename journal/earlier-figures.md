@@ -1,6 +1,8 @@
 # Earlier figures
 
-[The manual](figures-of-0.6.0.md) has each figure once. These are the runs of earlier builds, the commits behind its figures, and how those stood against the targets. Its hardware and commands apply. Release 0.2.0 is commit 659e095, and 0.3.0 is d587147.
+**Superseded.** [The page on performance](../docs/decide/performance.md) has the current figures.
+
+[The figures of 0.6.0](figures-of-0.6.0.md) came later. These are the runs of earlier builds, the commits behind its figures, and how those stood against the targets. Its hardware and commands apply. Release 0.2.0 is commit 659e095, and 0.3.0 is d587147.
 
 ## Which commit gave which figure
 

@@ -1,6 +1,8 @@
 # Runs of the fault scenarios
 
-[Failures](figures-of-0.6.0.md#waits-in-failures) has the present figures, and [the last section](#the-latest-runs-against-their-targets) their targets. The first runs are from before [slow nodes](slow-nodes.md) were noticed,
+**Superseded.** [The page on performance](../docs/decide/performance.md) has the current figures.
+
+[The figures of 0.6.0](figures-of-0.6.0.md#waits-in-failures) have the last of these runs, and [the last section](#the-latest-runs-against-their-targets) their targets. The first runs are from before [slow nodes](slow-nodes.md) were noticed,
 with fixed time-outs of 250 ms, and on a larger machine.
 
 Unless a row says otherwise, each figure is from one run of `go run ./cmd/torture SCENARIO` at commit a2a42d4, on an AMD EPYC (Zen 5) virtual machine. **All nodes, the membership service and the load shared 20 cores and one disk,** and other clusters ran beside `disks` and `mixed`. The load is the reference trade in an open loop, at half of the peak that the run measures first, unless a rate is given. A wait is timed at the client, from when the trade was due. A target is missed if any trade in its window was turned away. [Scale](figures-of-0.6.0.md#separate-machines) has the same faults on separate machines.

@@ -1,5 +1,7 @@
 # What the rules for IDs serve, and what a loss does to them
 
+**Superseded in part.** A shard now [learns what its guests applied](traces-go-home.md), and goes by the clock only if that check has a gap.
+
 1. **A missing ID proves something only about a call that began after the ID could last have gone.** Any other call is too old to tell. The window's edge, marks, stand-ins and the time of a loss all say when that was.
 2. **An outcome goes only to a call that could have run when it was made.** The stamp keeps those bounds.
 3. **Bounds only rise, and go wherever the effects go.**

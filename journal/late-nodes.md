@@ -1,5 +1,7 @@
 # A late node is not a failed one
 
+**Superseded in part.** Its cases gave way to [one rule for every forced recovery](forced-recoveries.md).
+
 ## The problem
 
 A shard with no full member went on after 30 s once two members had reported with their disks. A folder

@@ -1,5 +1,7 @@
 # One ledger for memory, and credit for clients
 
+**Superseded in part.** The credit for clients [was removed](bugs/credit.md).
+
 ## The problem
 
 Each overload had got a rule of its own ([memory.md](memory.md)), and the rules did not add up. I first wrote the loads down as tests, in `internal/check/budget`, and added four that I suspected. All figures are single runs without cgo, with the files in memory. The memory runs shared 15 cores with a load of 60 to 130, so their times mean little.

@@ -1,5 +1,7 @@
 # The life of a named ID
 
+**Superseded in part.** The rules are now in [one function](one-fence.md), and a mark is called a remnant.
+
 An ID can go in three ways: its time ends, an operator forgets it, or its partition is taken back. Only [the second left a mark](named-ids.md#marks-after-all). Now each does, and `mark.go` in the store has all the rules.
 
 ## How long the mark of an ended ID stays

@@ -1,5 +1,7 @@
 # What is left of the guards, full disks and small nodes
 
+**Superseded in part.** [The known issues](../docs/decide/known-issues.md) list the bugs that are open now.
+
 A review by a model suggested two rules: freeing space never needs space, and a request is admitted whole or refused. The first led to fixes for [damaged copies](bugs/exhausted-node-keeps-damaged-copy.md) and [stand-ins](bugs/stand-in-log-shuts-out-copy.md). The second was not built. All below was weighed by reading, and none of it was run.
 
 ## No promise is broken

@@ -1,5 +1,7 @@
 # Memory under overload
 
+**Superseded in part.** The separate rules for each overload gave way to [one ledger](ledger.md).
+
 ## Too many threads, too many merges
 
 At half of the peak, the cold trial of `disk-stall` collapsed 40 s into its long stall, and passed its budget. Six nodes of 256 MiB shared 20 cores.

@@ -1,5 +1,7 @@
 # Named IDs that end
 
+**Superseded in part.** [Every ID that goes now leaves a remnant](life-of-an-id.md), and [one function](one-fence.md) judges a call.
+
 ## The problem
 
 Named IDs were kept for good. Naming every write would have filled Kestrel's disks in a week, and each new name cost a disk read.

@@ -1,5 +1,7 @@
 # Tests for bugs that were open without one
 
+**Superseded in part.** [The known issues](../docs/decide/known-issues.md) list the bugs that are open now.
+
 None of these is fixed. Each test is marked as a known bug.
 
 | Bug | Test | What it shows |

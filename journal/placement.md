@@ -1,5 +1,7 @@
 # Placement and the membership decisions
 
+**Superseded in part.** Placement now also follows [bytes and calls](even-machines.md).
+
 The code is `internal/membership/plan`. Every time below comes from that package's
 model of nodes: 10 ms ticks, 50 ms heartbeats, and no delay in Raft or the network.
 So a wait is the planner's share of a client's wait, not the whole of it.

@@ -1,5 +1,7 @@
 # Releases that mix
 
+**Superseded in part.** Two releases can now run side by side, at [one level](levels.md).
+
 ## The problem
 
 A node of 659e095 registered with a cluster of d587147 and became a head. Streams named the format `catena/1` in both, though the messages had changed, and Raft and the copies named no release at all.

@@ -1,5 +1,7 @@
 # Sending saves ahead of their commit
 
+**Superseded.** Sending saves ahead [made them fail on a stalling disk](bugs/saves-fail-on-slow-disk.md), and was removed.
+
 ## The problem
 Saves set the trades' p99. In memory at 140,000 trades/s it was 7.0 ms with them and 4.1 without. On a disk each shard's trades waited for the
 sync of its last save on the slowest of three members, and the log's own syncs waited behind those bytes in the [device's one queue](write-once.md#what-the-device-does).

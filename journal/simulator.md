@@ -1,5 +1,7 @@
 # The simulator
 
+**Superseded in part.** The simulator now runs [the real store](simulated-store.md).
+
 ## The problem
 
 The protocol's hard cases need several faults within a few milliseconds of each other: a head that dies while its table is on

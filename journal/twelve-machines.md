@@ -1,5 +1,7 @@
 # Twelve separate machines
 
+**Superseded in part.** The credit for clients [was removed](bugs/credit.md).
+
 The targets: 200,000 trades/s with a p99 within twice that of five bare hops, and no failed call. Under an overload, quick refusals, a p99 of 250 ms for the rest, and no eviction.
 **At 172ccce only the last part is met, and the credit refuses calls at a rate that d587147 carried.**
 

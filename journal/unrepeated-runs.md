@@ -1,6 +1,8 @@
 # Runs that were not repeated
 
-These cases were last measured in full on releases 0.2.0 to 0.5.0, or on builds that led to them. [The manual](figures-of-0.6.0.md) has today's figures, and its hardware and commands apply. [Earlier figures](earlier-figures.md) has the commits and the targets.
+**Superseded.** [The page on performance](../docs/decide/performance.md) has the current figures.
+
+These cases were last measured in full on releases 0.2.0 to 0.5.0, or on builds that led to them. [The figures of 0.6.0](figures-of-0.6.0.md) came later, and their hardware and commands apply. [Earlier figures](earlier-figures.md) has the commits and the targets.
 
 ## Kestrel's shape
 

@@ -1,5 +1,7 @@
 # The hunt for bugs after 0.6.0
 
+**Superseded in part.** [The known issues](../docs/decide/known-issues.md) list the bugs that are open now.
+
 Model testers had left 90 scripts of open bugs, most of them where two features meet. Each fix has a file in [bugs/](bugs). This entry has what was checked, and what is left. (h) marks what only another model saw.
 
 ## The first pass
