@@ -20,7 +20,7 @@ func (c *Client) Read(ctx context.Context, q *Query) (Snapshot, error) {
 	}
 	c.dispatcher.Await(ctx, k.finished)
 	defer k.release()
-	// A value that the caller keeps must not pin the connection's whole buffer.
+	// A value that the caller keeps must not pin other calls' answers.
 	k.Reply = bytes.Clone(k.Reply)
 	var s Snapshot
 	err := k.snapshot(&s)

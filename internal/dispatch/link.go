@@ -2,17 +2,14 @@ package dispatch
 
 import (
 	"context"
-	"errors"
-	"net"
-	"slices"
+	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"example.com/catena/internal/base/memory/ledger"
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/cluster"
-	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/wake"
 )
@@ -49,7 +46,8 @@ type link struct {
 	mu      sync.Mutex
 	ready   []*lane
 	started bool
-	conn    net.Conn
+	// hangUp is nil without a connection.
+	hangUp func(error)
 
 	writer   writer
 	progress progress
@@ -78,6 +76,8 @@ type link struct {
 // A connection that stays silent for silenceLimit is replaced. A node that receives
 // or works sends empty frames, so this does not limit how long a call may take.
 const silenceLimit = 2 * time.Second
+
+var errSilent = fmt.Errorf("the node was silent for %v: %w", silenceLimit, os.ErrDeadlineExceeded)
 
 func newLink(d *Dispatcher, to endpoint) *link {
 	n := &link{endpoint: to, owner: d, wake: wake.New()}
@@ -153,20 +153,25 @@ func (n *link) session(keepsFailing bool) error {
 	n.lastError.Store(nil)
 	n.progress.restart()
 	n.heard()
-	n.setConn(conn)
-	defer n.setConn(nil)
+	ctx, fail := context.WithCancelCause(n.life)
+	n.setHangUp(fail)
+	defer n.setHangUp(nil)
 	n.owner.standby.connected()
 	defer n.owner.standby.disconnected()
 
-	ctx, fail := context.WithCancelCause(n.life)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	asked := &informant{link: n, session: ctx, answers: make(chan []byte, 1)}
 	if informants := &n.owner.poller.informants; n.class == smallWrites {
 		informants.Store(n.address, asked)
 		defer informants.CompareAndDelete(n.address, asked)
 	}
+	pool, leave := transport.SharedPool(conn)
+	defer leave()
+	answers := newReader(n, asked, fail)
+	defer answers.end()
+	inlet := transport.NewInlet(pool, conn, answers)
 	var helpers sync.WaitGroup
-	helpers.Go(func() { fail(n.read(ctx, conn, asked)) })
+	helpers.Go(func() { fail(inlet.Run(ctx)) })
 	if !direct {
 		helpers.Go(func() { fail(n.awaitDirect(ctx)) })
 	}
@@ -175,139 +180,10 @@ func (n *link) session(keepsFailing bool) error {
 	return context.Cause(ctx)
 }
 
-func (n *link) setConn(conn net.Conn) {
+func (n *link) setHangUp(hangUp func(error)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.conn = conn
-}
-
-// read hands answers to their lanes, taking a lane's lock once for each run of its answers.
-func (n *link) read(ctx context.Context, conn net.Conn, asked *informant) error {
-	frames := transport.NewFrameReader(hearing{conn, n})
-	var run []answer
-	var done []*Call
-	var lease *ledger.Lease
-	if metered, ok := n.owner.options.Network.(Metered); ok {
-		lease = new(metered.Account().Lease())
-		defer lease.Release()
-	}
-	for {
-		shard, body, err := n.nextFrame(ctx, frames, lease)
-		if err != nil {
-			return err
-		}
-		now, routes := instant(n.heardAt.Load()), n.owner.routes.Load()
-		if len(body) == 0 {
-			n.progress.heardSignOfLife(wire.Intake(shard), now)
-		}
-		var current *lane
-		d := wire.NewDecoder(body)
-		for d.More() {
-			tag, reply := wire.DecodeAnswer(&d)
-			if d.Err() != nil {
-				break
-			}
-			if tag == wire.NodesTag {
-				n.owner.standby.told(new(wire.NewDecoder(reply)).Uvarint())
-				continue
-			}
-			if tag == wire.MapTag {
-				asked.answered(reply)
-				continue
-			}
-			if tag == wire.LatchedTag {
-				if l, number := routes.attemptOf(wire.Tag(new(wire.NewDecoder(reply)).Uvarint())); l != nil {
-					l.latched(number)
-				}
-				continue
-			}
-			l, number := routes.attemptOf(tag)
-			if l == nil {
-				continue
-			}
-			if l != current && len(run) > 0 {
-				done, run = current.receive(run, done, now), run[:0]
-			}
-			current, run = l, append(run, answer{number, reply})
-		}
-		if len(run) > 0 {
-			done, run = current.receive(run, done, now), run[:0]
-		}
-		if len(body) >= wire.Large {
-			clear(run[:cap(run)])
-		}
-		// The calls in done have left their lanes, where no deadline or Close finds them. So they may stay only while nothing can wait or fail.
-		if len(done) >= finishTogether || !smallFrameIsBuffered(frames) || d.Err() != nil {
-			done = n.finish(done, now)
-		}
-		if d.Err() != nil {
-			return errors.New("the node sent a malformed frame")
-		}
-	}
-}
-
-func smallFrameIsBuffered(frames *transport.FrameReader) bool {
-	if !frames.Buffered() {
-		return false
-	}
-	size, _ := frames.NextSize() // Buffered has checked it
-	return size < wire.Large
-}
-
-// nextFrame ends the reservation for the last frame, and makes one for the next. lease may be nil.
-func (n *link) nextFrame(ctx context.Context, frames *transport.FrameReader, lease *ledger.Lease) (cluster.ShardID, []byte, error) {
-	lease.Release()
-	size, err := frames.NextSize()
-	if err == nil && size >= wire.Large {
-		n.progress.readingSince.Store(int64(n.owner.now()))
-		defer n.progress.readingSince.Store(0)
-		if lease != nil {
-			n.deaf.Store(true)
-			err = lease.Await(ctx, size)
-			n.heard()
-			n.deaf.Store(false)
-		}
-	}
-	if err != nil {
-		return 0, nil, err
-	}
-	return frames.Next()
-}
-
-// finishTogether is about how many calls' memory is fetched at once.
-const finishTogether = 64
-
-// finish gives calls back, and returns the emptied list.
-func (n *link) finish(done []*Call, now instant) []*Call {
-	if len(done) > 0 {
-		n.timed(now - done[0].sentAt)
-		n.delay.note(done, now)
-		n.owner.bulk.note(done)
-	}
-	for group := range slices.Chunk(done, finishTogether) {
-		for _, k := range group {
-			k.Owner.Prepare()
-		}
-		for _, k := range group {
-			k.Owner.Finish()
-		}
-	}
-	n.resume()
-	return done[:0]
-}
-
-// hearing notes each arrival of bytes, since one large frame may take long.
-type hearing struct {
-	conn net.Conn
-	link *link
-}
-
-func (h hearing) Read(p []byte) (int, error) {
-	n, err := h.conn.Read(p)
-	if n > 0 {
-		h.link.heard()
-	}
-	return n, err
+	n.hangUp = hangUp
 }
 
 func (n *link) heard() {
@@ -329,7 +205,7 @@ func (n *link) dropIfSilent(inFlight bool, now instant) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.conn != nil {
-		_ = n.conn.SetDeadline(time.Unix(1, 0))
+	if n.hangUp != nil {
+		n.hangUp(errSilent)
 	}
 }

@@ -31,6 +31,8 @@ type Gate interface {
 	Admit(size int, start []byte) (wait func(context.Context) error)
 	// Took says how many bytes have come. It follows Heard.
 	Took(bytes int)
+	// Delivered follows the frames that have come together, before the stream waits or ends.
+	Delivered()
 }
 
 // gateSees has room for the numbers that start a call.
@@ -48,7 +50,7 @@ type pollable interface {
 }
 
 // Inlet reads a stream's frames for a Receiver. A job does that, once in a round.
-// Where the pool cannot watch the socket, as on other systems than Linux, Run does.
+// Where no pool watches the socket, as on other systems than Linux, Run does.
 type Inlet struct {
 	// job reads if polled is set, and again wakes it. It leaves to Run what blocks or ends the stream, and is paused meanwhile.
 	job    rounds.Job
@@ -68,7 +70,7 @@ type Inlet struct {
 	held  int
 }
 
-// NewInlet takes over all reading from conn. No write to it may be under way.
+// NewInlet takes over all reading from conn. No write to it may be under way. pool may be nil.
 func NewInlet(pool *rounds.Pool, conn net.Conn, receiver Receiver) *Inlet {
 	in := &Inlet{conn: conn, receiver: receiver, chunks: chunks{reuse: true}, left: make(chan func(context.Context) error, 1)}
 	if in.gate, _ = receiver.(Gate); in.gate != nil {
@@ -77,9 +79,13 @@ func NewInlet(pool *rounds.Pool, conn net.Conn, receiver Receiver) *Inlet {
 			in.place = s.place
 		}
 	}
+	s, ok := layer[pollable](conn)
+	if !ok || pool == nil {
+		return in
+	}
 	in.paused.Store(true)
-	in.job.Assign(pool, rounds.ToRead, in, readingLayers(conn).With(in).With(receiver))
-	if s, ok := layer[pollable](conn); ok && s.poll(pool, &in.job) == nil {
+	in.job.Assign(pool, rounds.ToRead, in, readingLayers(conn).With(in).With(receiver, "link"))
+	if s.poll(pool, &in.job) == nil {
 		in.polled, in.again = conn.(tryReader), in.job.Wake
 	}
 	return in
@@ -170,7 +176,13 @@ func (in *Inlet) holdChunk() bool {
 
 // deliver also returns how many bytes the chunk needs for the next frame to get further.
 func (in *Inlet) deliver() (need int, next func(context.Context) error) {
-	for c := &in.chunks; ; in.admitted = false {
+	delivered := false
+	defer func() {
+		if delivered && in.gate != nil {
+			in.gate.Delivered()
+		}
+	}()
+	for c := &in.chunks; ; in.admitted, delivered = false, true {
 		need, err := c.need()
 		if err != nil {
 			return 0, failure(err)

@@ -1,0 +1,153 @@
+package dispatch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/catena/internal/base/memory/buffer"
+	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
+)
+
+// finishTogether is about how many calls' memory is fetched at once.
+const finishTogether = 64
+
+var errMalformed = errors.New("the node sent a malformed frame")
+
+// reader is the receiving half of a link, for one session. It is a transport.Gate.
+type reader struct {
+	link  *link
+	asked *informant
+	fail  func(error)
+	// broken says that a frame was malformed, and so no later one counts.
+	broken bool
+	// lease, if set, holds the large frame that is being read.
+	lease *ledger.Lease
+	// run has answers for one lane. The calls in done have left theirs, where no deadline or Close
+	// finds them. So they may stay only while nothing can wait or fail.
+	run  []answer
+	done []*Call
+	// Those two begin here, and so are fetched with the reader.
+	firstRun  [1]answer
+	firstDone [2]*Call
+}
+
+func newReader(n *link, asked *informant, fail func(error)) *reader {
+	r := &reader{link: n, asked: asked, fail: fail}
+	r.run, r.done = r.firstRun[:0], r.firstDone[:0]
+	if metered, ok := n.owner.options.Network.(Metered); ok {
+		r.lease = new(metered.Account().Lease())
+	}
+	return r
+}
+
+// end follows the last frame.
+func (r *reader) end() {
+	r.lease.Release()
+	r.link.progress.readingSince.Store(0)
+}
+
+// Heard notes each arrival of bytes, since one large frame may take long. A round's time could be before a call was sent.
+func (r *reader) Heard(time.Time) { r.link.heard() }
+
+func (r *reader) Took(int) {}
+
+func (r *reader) Admit(size int, _ []byte) (wait func(context.Context) error) {
+	if size < wire.Large {
+		return nil
+	}
+	n := r.link
+	if n.progress.readingSince.Store(int64(n.owner.now())); r.lease == nil {
+		return nil
+	}
+	return func(ctx context.Context) error {
+		n.deaf.Store(true)
+		defer n.deaf.Store(false)
+		defer n.heard()
+		return r.lease.Await(ctx, size)
+	}
+}
+
+// Frame leaves the replies in memory that is never reused, since callers decode them when they like.
+func (r *reader) Frame(shard cluster.ShardID, body []byte, in *buffer.Buffer) {
+	switch {
+	case r.broken:
+	case len(body) == 0:
+		r.link.progress.heardSignOfLife(wire.Intake(shard), instant(r.link.heardAt.Load()))
+	case len(body) < wire.Large:
+		if r.hand(bytes.Clone(body)); len(r.done) >= finishTogether {
+			r.Delivered()
+		}
+	default:
+		r.link.progress.readingSince.Store(0)
+		in.Retain()
+		r.hand(body)
+		clear(r.run[:cap(r.run)])
+		r.Delivered()
+		r.lease.Release()
+	}
+}
+
+// hand gives answers to their lanes, taking a lane's lock once for each run of its answers.
+func (r *reader) hand(body []byte) {
+	owner := r.link.owner
+	now, routes := instant(r.link.heardAt.Load()), owner.routes.Load()
+	var current *lane
+	d := wire.NewDecoder(body)
+	for d.More() {
+		tag, reply := wire.DecodeAnswer(&d)
+		switch {
+		case d.Err() != nil:
+		case tag == wire.NodesTag:
+			owner.standby.told(new(wire.NewDecoder(reply)).Uvarint())
+		case tag == wire.MapTag:
+			r.asked.answered(reply)
+		case tag == wire.LatchedTag:
+			if l, number := routes.attemptOf(wire.Tag(new(wire.NewDecoder(reply)).Uvarint())); l != nil {
+				l.latched(number)
+			}
+		default:
+			if l, number := routes.attemptOf(tag); l != nil {
+				if l != current {
+					r.endRun(current, now)
+				}
+				current, r.run = l, append(r.run, answer{number, reply})
+			}
+		}
+	}
+	if r.endRun(current, now); d.Err() != nil {
+		r.broken = true
+		r.fail(errMalformed)
+	}
+}
+
+func (r *reader) endRun(l *lane, now instant) {
+	if len(r.run) > 0 {
+		r.done, r.run = l.receive(r.run, r.done, now), r.run[:0]
+	}
+}
+
+// Delivered gives the finished calls back.
+func (r *reader) Delivered() {
+	n := r.link
+	if len(r.done) > 0 {
+		now := instant(n.heardAt.Load())
+		n.timed(now - r.done[0].sentAt)
+		n.delay.note(r.done, now)
+		n.owner.bulk.note(r.done)
+	}
+	for group := range slices.Chunk(r.done, finishTogether) {
+		for _, k := range group {
+			k.Owner.Prepare()
+		}
+		for _, k := range group {
+			k.Owner.Finish()
+		}
+	}
+	r.done = r.done[:0]
+	n.resume()
+}
