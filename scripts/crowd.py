@@ -25,7 +25,9 @@ LEAST_APPLIED = 0.98
 def measure(rates: list[int], flags: list[str]) -> dict[str, Any]:
     """Returns the merged result of `catena bench`, whose first step only warms up."""
     steps = ",".join(str(rate // int(SETTINGS["LOADERS"])) for rate in [rates[0], *rates])
-    command = [str(Path(__file__).with_name("wide.sh")), SETTINGS["TIME"], "peak", "--cross", "0.1", "--players", "50", "--steps", steps, *flags]
+    # Each loader would have every node gather its metrics twice a second, for some milliseconds.
+    shape = ["--skip-storage", "--cross", "0.1", "--players", "50"]
+    command = [str(Path(__file__).with_name("wide.sh")), SETTINGS["TIME"], "peak", *shape, "--steps", steps, *flags]
     with tempfile.TemporaryDirectory() as keep:
         subprocess.run(command, env=SETTINGS | {"KEEP": keep}, stdout=subprocess.DEVNULL, check=False)
         result = Path(keep, "result0.json")

@@ -65,18 +65,19 @@ type benchKestrelCommand struct {
 }
 
 func (c *benchKestrelCommand) Run(ctx context.Context, console *Console) error {
-	if c.SkipCost && c.Schedule.P99 != 0 {
-		return usage(errors.New("--skip-cost cannot be used with --p99, which asks the nodes whether their disk use stays level"))
+	if (c.SkipCost || c.SkipStorage) && c.Schedule.P99 != 0 {
+		return usage(errors.New("--skip-cost and --skip-storage cannot be used with --p99, which asks the nodes whether their disk use stays level"))
 	}
 	return c.run(ctx, console, bench.Workload{Trades: c.Trades, Kestrel: &c.Kestrel, Gets: 1}, catena.Options{})
 }
 
 type benchFlags struct {
-	Schedule   bench.Schedule   `embed:""`
-	Population bench.Population `embed:""`
-	Clients    int              `default:"1" help:"Number of clients, each with its own connections to the nodes."`
-	SkipCost   bool             `help:"Do not ask every node what it used. With thousands of nodes, the asking disturbs the run."`
-	JSON       bool             `env:"-" name:"json" help:"Print JSON."`
+	Schedule    bench.Schedule   `embed:""`
+	Population  bench.Population `embed:""`
+	Clients     int              `default:"1" help:"Number of clients, each with its own connections to the nodes."`
+	SkipCost    bool             `help:"Do not ask every node what it used. With thousands of nodes, the asking disturbs the run."`
+	SkipStorage bool             `help:"Do not sample the nodes' metrics, which tell whether their disk use stays level. In a short run the sampling shows in the p99."`
+	JSON        bool             `env:"-" name:"json" help:"Print JSON."`
 
 	clusterFlags `embed:""`
 }
@@ -95,7 +96,7 @@ func (f *benchFlags) run(ctx context.Context, console *Console, workload bench.W
 	if err != nil {
 		return err
 	}
-	config := bench.Config{Workload: workload, Servers: bench.NewServers(&f.Network, status), SkipCost: f.SkipCost, Progress: console.Err}
+	config := bench.Config{Workload: workload, Servers: bench.NewServers(&f.Network, status), SkipCost: f.SkipCost, SkipStorage: f.SkipStorage, Progress: console.Err}
 	defer config.Servers.Close()
 	// Closing the clients also ends the calls in flight after a signal.
 	ctx, cancel := context.WithCancel(ctx)

@@ -36,6 +36,8 @@ type Config struct {
 	Servers *Servers
 	// SkipCost leaves the Servers unasked.
 	SkipCost bool
+	// SkipStorage leaves out only the samples of their metrics.
+	SkipStorage bool
 	// Progress, if set, takes lines for people.
 	Progress io.Writer
 	// Observe, if set, is told of each call, from any goroutine. It must not block.

@@ -98,7 +98,7 @@ func (b *Bench) run(ctx context.Context, spec Phase, shares []float64) *Measurem
 	before := servers.usage(p.calls)
 	var samples []storageSample
 	watch, stopWatching := context.WithCancel(ctx)
-	if servers != nil && b.config.Kestrel != nil {
+	if servers != nil && b.config.Kestrel != nil && !b.config.SkipStorage {
 		helping.Go(func() { samples = b.watchStorage(watch, p.end()-p.WarmUp) })
 	}
 	if !sleep.For(ctx, p.end()-p.now()) {

@@ -16,9 +16,9 @@ func StartListening(cores int) (*Pool, error) {
 	return p, err
 }
 
-// periodOfListening has a clock only if that gathers the bytes of two streams or more.
+// periodOfListening has a clock only if a period mostly finds bytes even when each stream has them once in a census.
 func periodOfListening(streams int) time.Duration {
-	if time.Duration(streams)*listeningPeriod >= 2*censusLasts {
+	if time.Duration(streams)*listeningPeriod >= censusLasts {
 		return listeningPeriod
 	}
 	return 0
