@@ -15,18 +15,21 @@ from pathlib import Path
 from typing import Any
 
 # A loader's collections would hold up all its clients together, so it collects only at its limit.
+# Each has one core: of two threads, the kernel often leaves one waiting behind the other while a core idles.
 SETTINGS = {
-    "NODES": "9", "CLIENTS": "1498", "LOADERS": "7", "REALMS": "630", "AGE": "0", "WARM_UP": "3s", "START_IN": "20",
-    "LOAD_GOGC": "off", "GOMEMLIMIT": "4GiB", "UP_FLAGS": "--memory 27GiB", "TIME": "10s",
+    "NODES": "9", "CLIENTS": "1498", "LOADERS": "14", "REALMS": "630", "AGE": "0", "WARM_UP": "3s", "START_IN": "20",
+    "LOAD_GOGC": "off", "GOMEMLIMIT": "2GiB", "UP_FLAGS": "--memory 27GiB", "TIME": "10s",
 } | os.environ
 LEAST_APPLIED = 0.98
+# Each loader has realms of its own. With this, fourteen sets load the shards as unevenly as seven do with the usual 0.8.
+REALM_SKEW = "0.92"
 
 
 def measure(rates: list[int], flags: list[str]) -> dict[str, Any]:
     """Returns the merged result of `catena bench`, whose first step only warms up."""
     steps = ",".join(str(rate // int(SETTINGS["LOADERS"])) for rate in [rates[0], *rates])
     # Each loader would have every node gather its metrics twice a second, for some milliseconds.
-    shape = ["--skip-storage", "--cross", "0.1", "--players", "50"]
+    shape = ["--skip-storage", "--cross", "0.1", "--players", "50", "--realm-skew", REALM_SKEW]
     command = [str(Path(__file__).with_name("wide.sh")), SETTINGS["TIME"], "peak", *shape, "--steps", steps, *flags]
     with tempfile.TemporaryDirectory() as keep:
         subprocess.run(command, env=SETTINGS | {"KEEP": keep}, stdout=subprocess.DEVNULL, check=False)

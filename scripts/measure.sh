@@ -13,7 +13,7 @@
 # NODE_CORES, which gives each node that many cores of its own, from the first of
 # SERVER_CORES on. KEEP names a folder for the benchmarks' JSON, and PROBE=1
 # times a bare sync beside them.
-# LOAD_GOGC (100) is Go's GOGC for the benchmarks alone.
+# LOAD_GOGC (100) is Go's GOGC for the benchmarks alone, and LOAD_CATENA another binary for them.
 # LOADERS runs each benchmark in that many processes, which divide LOAD_CORES and start together after
 # START_IN (60) seconds. A % in the arguments stands for the process's number, and in the first for nothing.
 # FEED has the flags of `catena feed`, and FOLLOW those of a `catena bench feed` that runs
@@ -106,7 +106,7 @@ for run in "$@"; do
   together=()
   ((loaders == 1)) || together=(--start-at "$(date -uIseconds -d "${START_IN:-60} seconds")")
   for ((i = 0; i < loaders; i++)); do
-    GOGC=${LOAD_GOGC:-100} taskset -c "$(cores_of $i)" "$catena" bench "${args[@]//%/${i#0}}" "${together[@]}" --json >"$result.$i" 2>"$dir/bench$i.log" &
+    GOGC=${LOAD_GOGC:-100} taskset -c "$(cores_of $i)" "${LOAD_CATENA:-$catena}" bench "${args[@]//%/${i#0}}" "${together[@]}" --json >"$result.$i" 2>"$dir/bench$i.log" &
     benches[i]=$!
   done
   if ((${#follow[@]} > 0 && ${#results[@]} > 1)); then
@@ -121,7 +121,7 @@ for run in "$@"; do
     wait "${benches[i]}" || { status=1; tail -n 3 "$dir/bench$i.log" >&2; }
   done
   benches=()
-  if ((loaders == 1)); then mv "$result.0" "$result"; else "$catena" bench merge --json "$result".* >"$result" || status=1; fi
+  if ((loaders == 1)); then mv "$result.0" "$result"; else "${LOAD_CATENA:-$catena}" bench merge --json "$result".* >"$result" || status=1; fi
   [[ -s $result ]] || exit 1
   [[ -z ${KEEP:-} ]] || cp "$result" "$KEEP"
   "$here/summarize.py" full "$result"
