@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,6 +31,7 @@ var (
 	scaleNodes  = flag.Int("nodes", 3000, "the nodes in BenchmarkScale")
 	scaleShards = flag.Int("shards", 5000, "the shards in BenchmarkScale")
 	scalePort   = flag.Int("port", 21000, "the first of three ports for BenchmarkScale")
+	scaleLeader = flag.Bool("with-leader", false, "freeze the leader too when BenchmarkScale loses a rack")
 )
 
 // TestMain turns this binary into a member for BenchmarkScale, which measures each one's CPU time.
@@ -59,9 +61,13 @@ type crowd struct {
 	seed     maphash.Seed
 	frames   sync.Map // by hash, func() *feed.Down
 	received atomic.Int64
+	// up and down count the frames to and from the leader.
+	up, down atomic.Int64
 	newest   atomic.Pointer[cluster.Map]
 	applying sync.Mutex
 	dead     atomic.Pointer[map[cluster.NodeName]bool]
+	// openedAt has, by shard, the time at which a tail first heard that a chain without dead members is open.
+	openedAt sync.Map
 }
 
 // decode keeps the newest map from the updates, each of which it reads once.
@@ -86,7 +92,6 @@ func (c *crowd) decode(body []byte) *feed.Down {
 type extra struct {
 	crowd *crowd
 	cluster.Registration
-	stop context.CancelFunc
 	// herald says that clients ask the node for the map.
 	herald bool
 
@@ -95,7 +100,12 @@ type extra struct {
 	term      uint64
 	version   cluster.MapVersion
 	heartbeat time.Duration
+	beatAt    time.Time
 	configs   map[cluster.ShardID]*cluster.Config
+	reports   map[cluster.ShardID]cluster.Report
+	unsent    []cluster.Report
+	// misses says that the node has noticed its dead neighbours.
+	misses bool
 	// caughtUp says that the node has no gap in any chain that it joins.
 	caughtUp bool
 }
@@ -117,53 +127,74 @@ func (e *extra) listen(ctx context.Context, address string) {
 func (e *extra) handle(conn net.Conn, d *feed.Down) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	var up feed.Up
-	var configs []*cluster.Config
+	if e.crowd.isDead(e.Node) {
+		return
+	}
+	if conn == e.leader {
+		e.crowd.down.Add(1)
+	}
 	switch e.heartbeat = cmp.Or(d.Heartbeat, e.heartbeat); {
 	case d.Notice != nil && d.Notice.Leading >= max(e.term, 1):
 		e.leader, e.term = conn, d.Notice.Leading
-		e.Binding, e.Since = d.Notice.Binding, e.version
-		up.Hello = &feed.Hello{Term: e.term, Registration: e.Registration}
-		configs = slices.Collect(maps.Values(e.configs))
+		e.Binding, e.Since, e.unsent = d.Notice.Binding, e.version, slices.Collect(maps.Values(e.reports))
+		e.sendLocked(&feed.Up{Hello: &feed.Hello{Term: e.term, Registration: e.Registration}})
 	case d.Update != nil:
 		if e.version = d.Update.Delta.Version; e.herald {
-			e.sendLocked(&up)
+			e.sendLocked(new(feed.Up))
 		}
 	case d.Preview != nil:
-		configs = d.Preview.Shards
+		e.takeLocked(d.Preview.Shards)
 	case d.Probe:
-		e.sendLocked(&up)
+		e.sendLocked(new(feed.Up))
 	}
-	e.reportLocked(&up, configs)
 }
 
 func (e *extra) catchUp() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.caughtUp = true
-	e.reportLocked(new(feed.Up), slices.Collect(maps.Values(e.configs)))
+	e.takeLocked(slices.Collect(maps.Values(e.configs)))
 }
 
-func (e *extra) reportLocked(up *feed.Up, configs []*cluster.Config) {
+// takeLocked reports as replicas do: first that they have taken their epochs, and then what has come of those.
+func (e *extra) takeLocked(configs []*cluster.Config) {
+	var taken, done []cluster.Report
+	missed := len(e.cutLocked())
 	for _, c := range configs {
 		r, member := answer(c, e.Peer)
 		if !member {
 			delete(e.configs, c.Shard)
 			continue
 		}
-		r.CaughtUp = r.CaughtUp && e.caughtUp
-		up.Reports, e.configs[c.Shard] = append(up.Reports, r), c
+		if full := c.FullMembers(); c.Open && full[len(full)-1].Peer == e.Peer && !e.crowd.hasDead(c) {
+			e.crowd.openedAt.LoadOrStore(c.Shard, time.Now())
+		}
+		if e.reports[c.Shard].Epoch != r.Epoch {
+			taken = append(taken, cluster.Report{Shard: r.Shard, Epoch: r.Epoch})
+		}
+		r.CaughtUp, r.WantOpen = r.CaughtUp && e.caughtUp, r.WantOpen && !c.Open
+		done, e.configs[c.Shard] = append(done, r), c
 	}
-	if up.Hello != nil || up.Reports != nil {
-		e.sendLocked(up)
+	e.reportLocked(taken, len(e.cutLocked()) != missed)
+	e.reportLocked(done, false)
+}
+
+func (e *extra) reportLocked(reports []cluster.Report, urgent bool) {
+	for _, r := range reports {
+		if old := e.reports[r.Shard]; r != old {
+			urgent = urgent || !r.OnlyAdvances(old)
+			e.reports[r.Shard], e.unsent = r, append(e.unsent, r)
+		}
+	}
+	if urgent {
+		e.sendLocked(new(feed.Up))
 	}
 }
 
 func (e *extra) cutLocked() (cut []cluster.Peer) {
-	dead := *e.crowd.dead.Load()
 	for _, c := range e.configs {
 		for _, m := range c.Members {
-			if dead[m.Node] {
+			if e.misses && e.crowd.isDead(m.Node) && !slices.Contains(cut, m.Peer) {
 				cut = append(cut, m.Peer)
 			}
 		}
@@ -171,19 +202,30 @@ func (e *extra) cutLocked() (cut []cluster.Peer) {
 	return cut
 }
 
+var usualPace = &cluster.Pace{WriteLoad: 123456.7, CPULoad: 0.0512345, NetLoad: 234567.8, Calls: 12.34567, BusyCores: 0.3456789, Of: [...]cluster.Range{
+	cluster.Lag: {Known: true, Least: 0.0001234567, Most: 0.0004567891}, cluster.Loss: {Known: true},
+	cluster.Trip: {Known: true, Least: 0.001234567, Most: 0.002345678}, cluster.Sync: {Known: true, Least: 0.001234567, Most: 0.002345678}, cluster.Read: {},
+}}
+
 func (e *extra) sendLocked(up *feed.Up) {
-	if up.Health.Cut, up.Audience = e.cutLocked(), e.herald; e.leader != nil {
-		_, _ = e.leader.Write(feed.Encode(up))
+	if e.beatAt = time.Now(); e.leader == nil || e.crowd.isDead(e.Node) {
+		return
 	}
+	up.Reports, e.unsent = e.unsent, nil
+	up.Health.Cut, up.Health.Pace, up.Audience = e.cutLocked(), usualPace, e.herald
+	e.crowd.up.Add(1)
+	_, _ = e.leader.Write(feed.Encode(up))
 }
 
 func (e *extra) beat(ctx context.Context) {
 	for ctx.Err() == nil {
 		e.mu.Lock()
-		e.sendLocked(new(feed.Up))
-		gap := e.heartbeat
+		if time.Since(e.beatAt) >= e.heartbeat {
+			e.sendLocked(new(feed.Up))
+		}
+		due := e.beatAt.Add(e.heartbeat)
 		e.mu.Unlock()
-		time.Sleep(gap)
+		time.Sleep(time.Until(due))
 	}
 }
 
@@ -192,52 +234,72 @@ func startCrowd(ctx context.Context) *crowd {
 	c.dead.Store(new(map[cluster.NodeName]bool))
 	for i := range *scaleNodes {
 		peer := cluster.Peer{Node: cluster.NodeName(fmt.Sprint("node-", i)), Run: cluster.RunID(maphash.Comparable(c.seed, i))}
-		e := &extra{crowd: c, herald: i < cluster.Heralds, heartbeat: 100 * time.Millisecond, configs: map[cluster.ShardID]*cluster.Config{}, Registration: cluster.Registration{
+		e := &extra{crowd: c, herald: i < cluster.Heralds, heartbeat: 100 * time.Millisecond, Registration: cluster.Registration{
 			Knows: release.Highest,
 			Peer:  peer, Address: fmt.Sprintf("host-%d:%d", i/3, 7400+i%3), Host: fmt.Sprint("host-", i/3), Rack: fmt.Sprint("rack-", i/3%4), Runs: []cluster.RunID{peer.Run},
 		}}
-		running, stop := context.WithCancel(ctx)
-		c.nodes, e.stop = append(c.nodes, e), stop
-		go e.beat(running)
+		e.configs, e.reports = map[cluster.ShardID]*cluster.Config{}, map[cluster.ShardID]cluster.Report{}
+		c.nodes = append(c.nodes, e)
+		go e.beat(ctx)
 		for _, address := range scalePeers() {
-			go e.listen(running, address)
+			go e.listen(ctx, address)
 		}
 	}
 	return c
 }
 
-// kill stops some of one rack's nodes.
-func (c *crowd) kill(count int) {
+func (c *crowd) isDead(name cluster.NodeName) bool { return (*c.dead.Load())[name] }
+
+func (c *crowd) hasDead(config *cluster.Config) bool {
+	return slices.ContainsFunc(config.Members, func(m cluster.Member) bool { return c.isDead(m.Node) })
+}
+
+// lose has some of one rack's nodes vanish, which closes no connection. Their neighbours notice that after missedAfter.
+func (c *crowd) lose(count int) {
+	const missedAfter = 200 * time.Millisecond
 	dead := map[cluster.NodeName]bool{}
 	for _, e := range c.nodes {
-		if e.Rack == "rack-0" && len(dead) < count {
+		if e.mu.Lock(); e.Rack == "rack-0" && len(dead) < count {
 			dead[e.Node] = true
-			e.stop()
 		}
+		e.misses = false
+		e.mu.Unlock()
 	}
 	c.dead.Store(&dead)
+	c.openedAt.Clear()
+	time.Sleep(missedAfter)
 	for _, e := range c.nodes {
 		e.mu.Lock()
-		if len(e.cutLocked()) > 0 && !dead[e.Node] {
-			e.sendLocked(new(feed.Up))
-		}
+		e.misses = true
+		e.reportLocked(nil, len(e.cutLocked()) > 0)
 		e.mu.Unlock()
 	}
 }
 
+// waits returns how long after a time the chains were opened, the shortest first.
+func (c *crowd) waits(since time.Time) (waits []time.Duration) {
+	for _, at := range c.openedAt.Range {
+		if wait := at.(time.Time).Sub(since); wait > 0 {
+			waits = append(waits, wait.Round(time.Millisecond))
+		}
+	}
+	slices.Sort(waits)
+	return waits
+}
+
 // mapsAreCurrent reports whether every live herald has a map whose chains are open and alive.
 func (c *crowd) mapsAreCurrent() bool {
-	m, dead := c.newest.Load(), *c.dead.Load()
+	m := c.newest.Load()
 	return m != nil && !slices.ContainsFunc(m.Shards, func(config *cluster.Config) bool {
-		return !config.Open || slices.ContainsFunc(config.Members, func(m cluster.Member) bool { return dead[m.Node] })
+		return !config.Open || c.hasDead(config)
 	}) && !slices.ContainsFunc(c.nodes, func(e *extra) bool {
 		e.mu.Lock()
 		defer e.mu.Unlock()
-		return e.herald && !dead[e.Node] && e.version < m.Version
+		return e.herald && !c.isDead(e.Node) && e.version < m.Version
 	})
 }
 
-// BenchmarkScale runs three member processes under a crowd, and logs the cost of each event:
+// BenchmarkScale runs three member processes under a crowd, and prints the cost of each event:
 //
 //	go test -run '^$' -bench Scale -benchtime 1x ./internal/membership -nodes 3000 -shards 5000
 func BenchmarkScale(b *testing.B) {
@@ -265,6 +327,7 @@ func BenchmarkScale(b *testing.B) {
 	measure := func(event string, do func()) {
 		proc := must(procfs.NewProc(leader().Process.Pid))(b)
 		before, began, received := must(proc.Stat())(b), time.Now(), c.received.Load()
+		up, down := c.up.Load(), c.down.Load()
 		do()
 		eventually(b, event+" is over", c.mapsAreCurrent)
 		after := must(proc.Stat())(b)
@@ -273,8 +336,8 @@ func BenchmarkScale(b *testing.B) {
 		for _, config := range m.Shards {
 			epochs += config.Epoch
 		}
-		b.Logf("%-28s %5.2f s; leader %5.2f CPU s, %3d MB; %4d MB sent; version %d; %d epochs", event, time.Since(began).Seconds(),
-			after.CPUTime()-before.CPUTime(), after.ResidentMemory()>>20, (c.received.Load()-received)>>20, m.Version, epochs)
+		fmt.Printf("%-28s %5.2f s; leader %5.2f CPU s, %3d MB; frames %6d in, %6d out, of %3d MB; version %d; %d epochs\n", event, time.Since(began).Seconds(),
+			after.CPUTime()-before.CPUTime(), after.ResidentMemory()>>20, c.up.Load()-up, c.down.Load()-down, (c.received.Load()-received)>>20, m.Version, epochs)
 	}
 	defer func() {
 		if s, err := client.Status(b.Context()); b.Failed() && err == nil {
@@ -283,9 +346,24 @@ func BenchmarkScale(b *testing.B) {
 	}()
 	measure("cold start", func() { c = startCrowd(b.Context()) })
 	measure("10 s idle", func() { time.Sleep(10 * time.Second) })
-	measure("3% of nodes die", func() { c.kill(*scaleNodes * 3 / 100) })
-	time.Sleep(2 * time.Second)
-	measure("25% of nodes die", func() { c.kill(*scaleNodes / 4) })
+	lose := func(event string, count int, with func()) {
+		var began time.Time
+		measure(event, func() {
+			began = time.Now()
+			with()
+			c.lose(count)
+		})
+		waits := c.waits(began)
+		fmt.Printf("  half of the tails could commit after %v, and all after %v\n", waits[len(waits)/2], waits[len(waits)-1])
+		time.Sleep(2 * time.Second)
+	}
+	lose("3% of nodes vanish", *scaleNodes*3/100, func() {})
+	if *scaleLeader {
+		old := leader()
+		lose("25% do, with the leader", *scaleNodes/4, func() { check(b, old.Process.Signal(syscall.SIGSTOP)) })
+		return
+	}
+	lose("25% do", *scaleNodes/4, func() {})
 	measure("joiners catch up over 10 s", func() {
 		began := time.Now()
 		for i, e := range c.nodes {
@@ -298,6 +376,6 @@ func BenchmarkScale(b *testing.B) {
 	check(b, old.Process.Kill())
 	_, _ = old.Process.Wait()
 	leader()
-	b.Logf("a new leader after %.2f s", time.Since(began).Seconds())
+	fmt.Printf("a new leader after %.2f s\n", time.Since(began).Seconds())
 	measure("its first 3 s", func() { time.Sleep(3 * time.Second) })
 }
