@@ -2,7 +2,6 @@ package membership
 
 import (
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -127,31 +126,41 @@ func (s *service) nextUpdate(c *stream) []byte {
 	return u.frame()
 }
 
-// concernLocked has a node sent a preview with its own record and these shards.
-func (s *service) concernLocked(name cluster.NodeName, shards ...cluster.ShardID) {
-	if c := s.sessions[name]; c != nil {
-		c.concerned, c.concerns = true, append(c.concerns, shards...)
-		// A node that has stopped reading must not make the list grow without end.
-		slices.Sort(c.concerns)
-		c.concerns = slices.Compact(c.concerns)
-		c.wake.Raise()
-	}
-}
-
 // publishLocked passes on changes that have just been applied.
 func (s *service) publishLocked(changes []*state.Change) {
 	maps.DeleteFunc(s.updates, func(_ cluster.MapVersion, u *update) bool { return u.expired() })
+	if len(s.sessions) == 0 {
+		return
+	}
+	k := s.courier
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.heartbeat = s.heartbeatLocked()
 	for _, change := range changes {
 		for _, n := range change.Nodes {
-			s.concernLocked(n.Name)
+			if c := s.sessions[n.Name]; c != nil {
+				k.previewLocked(c, leisurely)
+			}
 		}
 		for _, r := range change.Shards {
 			for _, name := range r.Concerned() {
-				s.concernLocked(name, r.Config.Shard)
+				if c := s.sessions[name]; c != nil {
+					k.previewLocked(c, urgentIf(s.state.Awaits(r, name)), r.Config.Shard)
+				}
 			}
 		}
 	}
 	for _, c := range s.sessions {
 		c.stale.Raise()
 	}
+}
+
+// welcomeLocked answers a hello with all the shards that concern the node. All nodes greet a new leader at once, and few have missed anything.
+func (s *service) welcomeLocked(c *stream, reports []cluster.Report) {
+	concerns := s.planner.Concerns(c.peer.Node)
+	k := s.courier
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.heartbeat = s.heartbeatLocked()
+	k.previewLocked(c, urgentIf(s.state.Missed(concerns, reports)), concerns...)
 }

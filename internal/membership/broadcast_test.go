@@ -39,7 +39,8 @@ func TestNodeGetsItsOwnNewsAtOnceAndTheMapWhenClientsAsk(t *testing.T) {
 		o := &Options{Shards: 2, Replicas: 1, MinCopies: 1}
 		s := newService(o, slog.New(slog.DiscardHandler))
 		s.now = func() time.Duration { return 0 }
-		s.state = state.NewState("c", o.settings())
+		s.setStateLocked(state.NewState("c", o.settings()))
+		s.courier.start(t.Context())
 		s.leadLocked(1)
 		s.slow.take(nil, nil)
 
@@ -85,7 +86,7 @@ func TestNodeGetsItsOwnNewsAtOnceAndTheMapWhenClientsAsk(t *testing.T) {
 				{Config: cluster.Config{Shard: 0, Epoch: epoch}, Home: []cluster.NodeName{"other"}},
 				{Config: cluster.Config{Shard: 1, Epoch: epoch}, Former: []cluster.Member{{Peer: self}}},
 			}}
-			check(t, s.state.Apply(change))
+			check(t, s.changeStateLocked(change))
 			s.publishLocked([]*state.Change{change})
 		}
 		publish(1)

@@ -182,7 +182,7 @@ func (e *extra) takeLocked(configs []*cluster.Config) {
 func (e *extra) reportLocked(reports []cluster.Report, urgent bool) {
 	for _, r := range reports {
 		if old := e.reports[r.Shard]; r != old {
-			urgent = urgent || !r.OnlyAdvances(old)
+			urgent = urgent || !r.CanWait(old)
 			e.reports[r.Shard], e.unsent = r, append(e.unsent, r)
 		}
 	}

@@ -47,6 +47,7 @@ type service struct {
 	arrivals    chan arrival
 	stopped     chan struct{}
 	quick, slow track
+	courier     *courier
 
 	// These belong to the goroutine of run.
 	inFlight bool
@@ -100,13 +101,14 @@ func newService(o *Options, logger *slog.Logger) *service {
 	return &service{
 		options: o, logger: logger, news: wake.New(), commands: make(chan command),
 		arrivals: make(chan arrival, maxArrivals), stopped: make(chan struct{}),
-		quick: newTrack(QuickRate), slow: newTrack(SlowRate),
+		quick: newTrack(QuickRate), slow: newTrack(SlowRate), courier: newCourier(),
 		streams: map[*stream]struct{}{}, sessions: map[cluster.NodeName]*stream{}, updates: map[cluster.MapVersion]*update{},
 	}
 }
 
 func (s *service) run(ctx context.Context) error {
 	defer s.stop()
+	s.courier.start(ctx)
 	timer := time.NewTimer(PlanEvery)
 	defer timer.Stop()
 	for {
@@ -177,8 +179,7 @@ func (s *service) decide(c command) {
 	sessions := min(len(s.sessions), cluster.Heralds)
 	for _, peer := range s.planner.Probes(s.now()) {
 		if session := s.sessions[peer.Node]; session != nil {
-			session.probed = true
-			session.wake.Raise()
+			s.courier.probe(session, s.planner.Checks(peer.Node))
 		}
 	}
 	s.mu.Unlock()
@@ -225,12 +226,12 @@ func (s *service) apply(u *group.Update) error {
 		return err
 	}
 	s.mu.Lock()
-	s.state = state
+	s.setStateLocked(state)
 	var refusal error
 	version := state.Version()
 	for _, c := range changes {
 		// Every member refuses the same changes, so they stay equal.
-		if refusal = state.Apply(c); refusal != nil {
+		if refusal = s.changeStateLocked(c); refusal != nil {
 			s.logger.Error("a committed change does not apply", "base", c.Base, "error", refusal)
 		} else {
 			s.noteLocked(c)
@@ -267,6 +268,18 @@ func (s *service) apply(u *group.Update) error {
 		return s.compact(state.Snapshot(), u.Compact)
 	}
 	return nil
+}
+
+func (s *service) setStateLocked(next *state.State) {
+	s.courier.mu.Lock()
+	defer s.courier.mu.Unlock()
+	s.state, s.courier.state = next, next
+}
+
+func (s *service) changeStateLocked(c *state.Change) error {
+	s.courier.mu.Lock()
+	defer s.courier.mu.Unlock()
+	return s.state.Apply(c)
 }
 
 // compact encodes beside the planner, since it is a large repair that calls for a snapshot. It keeps the snapshots in order.
@@ -317,6 +330,7 @@ func (s *service) decode(u *group.Update) (*state.State, []*state.Change, error)
 func (s *service) leadLocked(term uint64) {
 	for _, session := range s.sessions {
 		session.peer = cluster.Peer{}
+		s.courier.cancel(session)
 	}
 	clear(s.sessions)
 	s.term, s.planner, s.clocks = term, nil, clocks{}

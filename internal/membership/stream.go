@@ -24,11 +24,15 @@ const writeTimeout = 30 * time.Second
 // slow node holds one frame, which it shares with others that are equally far.
 type stream struct {
 	conn net.Conn
-	// wake is for the writer of small frames, and stale for that of updates.
+	// wake is for the writer of notices, refusals and pings, and stale for that of updates.
 	// The latter leaves the slow track when moved is raised.
 	wake, stale, moved wake.Flag
 	// greeted is for the reader, once its hello has been taken.
 	greeted wake.Flag
+
+	// The courier's mutex guards these.
+	parcel     parcel
+	delivering bool
 
 	// The service's mutex guards the rest.
 	notice  *[]byte
@@ -36,13 +40,9 @@ type stream struct {
 	// node is empty until it has given its name.
 	node cluster.NodeName
 	// peer is zero outside a session.
-	peer    cluster.Peer
-	version cluster.MapVersion
-	// concerned says that a preview is due, with the shards in concerns.
-	concerned bool
-	concerns  []cluster.ShardID
-	audience  bool
-	probed    bool
+	peer     cluster.Peer
+	version  cluster.MapVersion
+	audience bool
 	// removals is the version of those that the node has stored.
 	removals cluster.MapVersion
 	// disk is the last state that the node has told of, and pingDue says that it has changed since the last ping.
@@ -130,13 +130,14 @@ func (s *service) endSessionLocked(c *stream, reason error) {
 		delete(s.sessions, c.peer.Node)
 	}
 	c.peer, c.refusal = cluster.Peer{}, reason
+	s.courier.cancel(c)
 	c.wake.Raise()
 }
 
 func (s *service) receiveLocked(now time.Duration, c *stream, up *feed.Up) {
 	if up.Hello != nil {
 		s.endSessionLocked(c, nil)
-		c.refusal = s.beginSessionLocked(now, c, up.Hello)
+		c.refusal = s.beginSessionLocked(now, c, up)
 	}
 	if !c.inSession() {
 		return
@@ -167,7 +168,8 @@ func (s *service) receiveLocked(now time.Duration, c *stream, up *feed.Up) {
 	}
 }
 
-func (s *service) beginSessionLocked(now time.Duration, c *stream, h *feed.Hello) error {
+func (s *service) beginSessionLocked(now time.Duration, c *stream, up *feed.Up) error {
+	h := up.Hello
 	peer := h.Registration.Peer
 	switch {
 	case s.term == 0 || h.Term != s.term:
@@ -184,7 +186,7 @@ func (s *service) beginSessionLocked(now time.Duration, c *stream, h *feed.Hello
 	}
 	s.sessions[peer.Node] = c
 	c.peer, c.version = peer, h.Registration.Since
-	s.concernLocked(peer.Node, s.planner.Concerns(peer.Node)...)
+	s.welcomeLocked(c, up.Reports)
 	c.stale.Raise()
 	return nil
 }
@@ -279,17 +281,6 @@ func (s *service) nextFrameLocked(c *stream) func() []byte {
 			down.Close = fork.Shards
 		}
 		c.refusal = nil
-		return func() []byte { return feed.Encode(down) }
-	case c.inSession() && c.probed:
-		c.probed = false
-		down := &feed.Down{Probe: true, Check: s.planner.Checks(c.peer.Node)}
-		return func() []byte { return feed.Encode(down) }
-	case c.inSession() && c.concerned:
-		down := &feed.Down{Heartbeat: s.heartbeatLocked()}
-		if s.state.Placed() {
-			down.Preview = s.state.Preview(c.peer.Node, c.concerns)
-		}
-		c.concerned, c.concerns = false, nil
 		return func() []byte { return feed.Encode(down) }
 	case c.pingDue:
 		down := s.pingLocked(c)

@@ -28,5 +28,6 @@ func serverDefaults(nodes, shards int) (cluster.Settings, plan.Options, error) {
 // first times out, and for the two votes and the commit that follow.
 func (sv *service) electionTime() time.Duration {
 	timeout := group.ElectionTimeout(time.Duration(len(sv.nodes)) * membership.TolerancePerNode)
-	return timeout + min(sv.upTo(timeout), sv.upTo(timeout)) + 3*sv.raft
+	spread := group.ElectionTimeout(0)
+	return timeout + min(sv.upTo(spread), sv.upTo(spread)) + 3*sv.raft
 }

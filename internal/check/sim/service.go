@@ -347,8 +347,7 @@ func (p *process) health() cluster.Health {
 
 func (p *process) sendReport(report cluster.Report) {
 	if p.timed {
-		p.unsent = append(p.unsent, report)
-		p.nudge()
+		p.queueReport(report)
 		return
 	}
 	p.tell(&report, func(s *session, now time.Duration) {

@@ -25,13 +25,18 @@ type port struct {
 	nextChange, idleAt time.Duration
 	// quickAt and slowAt are the last places given on the tracks for the whole map.
 	quickAt, slowAt time.Duration
+	// leisureAt is the same for the previews that no chain waits for.
+	leisureAt time.Duration
 }
 
 // stream is a timed process's end, with the links that its heartbeats report on.
 type stream struct {
 	neighbours []neighbour
 	unsent     []cluster.Report
-	nudged     bool
+	reported   map[cluster.ShardID]cluster.Report
+	// previewAt is when a preview that no chain waits for has its turn.
+	previewAt time.Duration
+	nudged    bool
 	// interval is the gap between heartbeats that the leader last named.
 	interval time.Duration
 	// silentTicks is the limit on silence that it last named, if any.
@@ -124,6 +129,16 @@ func (p *process) nudge() {
 	}
 }
 
+func (p *process) queueReport(r cluster.Report) {
+	if p.reported == nil {
+		p.reported = map[cluster.ShardID]cluster.Report{}
+	}
+	if !r.CanWait(p.reported[r.Shard]) {
+		p.nudge()
+	}
+	p.reported[r.Shard], p.unsent = r, append(p.unsent, r)
+}
+
 // sendUp sends one frame: a heartbeat, the new reports, and a hello if there is no session.
 func (p *process) sendUp() {
 	l, hello, reports := p.service.leader, p.session == nil, p.unsent
@@ -170,7 +185,7 @@ func (p *process) takeFrame(s *session, hello bool, health cluster.Health, repor
 			p.failf("%v cannot register: %v", p.peer, err)
 		}
 		s.accepted, s.concerns = true, planner.Concerns(p.peer.Node)
-		p.sendPreview()
+		p.queuePreview(p.service.state.Missed(s.concerns, reports))
 	}
 	if err := planner.Heartbeat(now, p.peer, health); err != nil {
 		p.failf("the heartbeat of %v is refused: %v", p.peer, err)
@@ -215,8 +230,27 @@ func (p *process) sendPaced(arrive func()) {
 	})
 }
 
+// queuePreview sends one at once if a chain waits for it, and otherwise in its turn.
+func (p *process) queuePreview(awaited bool) {
+	const gap = time.Second / membership.LeisureRate
+	switch s := p.session; {
+	case !p.connected() || !s.accepted:
+	case awaited:
+		p.sendPreview()
+	case p.previewAt == 0:
+		s.leader.leisureAt = max(s.leader.leisureAt+gap, p.now-membership.LeisureBurst*gap)
+		at := max(s.leader.leisureAt, p.now)
+		p.previewAt = at
+		p.after(at-p.now, func() {
+			if p.previewAt == at {
+				p.sendPreview()
+			}
+		})
+	}
+}
+
 func (p *process) sendPreview() {
-	if !p.connected() || !p.session.accepted {
+	if p.previewAt = 0; !p.connected() || !p.session.accepted {
 		return
 	}
 	delta, binding := p.service.state.Preview(p.peer.Node, p.session.concerns), p.service.state.Binding()
@@ -229,15 +263,17 @@ func (p *process) sendPreview() {
 
 // publish passes a committed change on.
 func (sv *service) publish(change *state.Change) {
-	for _, n := range change.Nodes {
-		sv.byName[n.Name].latest.sendPreview()
-	}
-	for _, record := range change.Shards {
-		for _, name := range record.Concerned() {
-			if p := sv.byName[name].latest; p.connected() && len(p.session.concerns) > 0 {
-				p.sendPreview()
+	for _, awaited := range []bool{true, false} {
+		for _, record := range change.Shards {
+			for _, name := range record.Concerned() {
+				if p := sv.byName[name].latest; p.connected() && len(p.session.concerns) > 0 && sv.state.Awaits(record, name) == awaited {
+					p.queuePreview(awaited)
+				}
 			}
 		}
+	}
+	for _, n := range change.Nodes {
+		sv.byName[n.Name].latest.queuePreview(false)
 	}
 	for _, n := range sv.nodes {
 		n.latest.queueUpdate()

@@ -191,7 +191,7 @@ func (a *Agent) Map() *cluster.Map { return a.mirror.current.Load() }
 func (a *Agent) Report(r cluster.Report) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if !r.OnlyAdvances(a.reports[r.Shard]) {
+	if !r.CanWait(a.reports[r.Shard]) {
 		a.nudgeLocked()
 	}
 	a.reports[r.Shard], a.unsent[r.Shard] = r, struct{}{}

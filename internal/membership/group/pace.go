@@ -1,6 +1,10 @@
 package group
 
-import "time"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
 
 // An election costs more than waiting for a leader that is only starved: all nodes greet the
 // new one at once, and it knows nothing of their delays. So Raft's time-out follows the gaps
@@ -40,4 +44,15 @@ func (g *Group) nextTickLocked() time.Duration {
 		return g.vacantTickLocked()
 	}
 	return max(g.tick, time.Duration(g.leastTick.Load()), ElectionTimeout(gapMargin*g.gaps.left(time.Now()))/electionTicks)
+}
+
+// untilTickLocked is nextTickLocked until the leader has been silent for the whole time-out. Further ticks only keep the
+// candidates apart and space their attempts out, so they begin short. They grow again, since an election may need as long.
+func (g *Group) untilTickLocked() time.Duration {
+	next := g.nextTickLocked()
+	if g.node.BasicStatus().RaftState == raft.StateLeader {
+		return next
+	}
+	left := electionTicks*next - time.Since(g.gaps.heardAt)
+	return min(next, max(g.tick, left, -left/electionTicks))
 }

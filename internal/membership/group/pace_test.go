@@ -2,6 +2,7 @@ package group
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -132,5 +133,31 @@ func TestAMemberThatDiesAfterEachElectionLeavesTheOthersALeaderWhileAnotherIsDow
 	})
 	if broken != nil {
 		t.Error(broken)
+	}
+}
+
+func TestALongTimeOutIsWaitedForOnce(t *testing.T) {
+	const tolerance, trials = 2 * time.Second, 40
+	var waits []time.Duration
+	for range trials {
+		synctest.Test(t, func(t *testing.T) {
+			w := startWorld(t, 3)
+			leader, followers := w.roles()
+			for _, m := range w.members {
+				m.running().Tolerate(tolerance)
+			}
+			time.Sleep(tolerance + rand.N(tolerance))
+			w.isolate(leader)
+			began := time.Now()
+			if !w.within(time.Minute, func() bool { return followers[0].leading+followers[1].leading > 0 }) {
+				t.Fatal("no leader was elected")
+			}
+			waits = append(waits, time.Since(began))
+		})
+	}
+	slices.Sort(waits)
+	// Raft draws its own random numbers, and votes may split any number of times.
+	if least, most := waits[0], waits[trials*3/4]; least < tolerance*3/4 || most > tolerance*4/3 {
+		t.Errorf("the quickest election came after %v, and three in four within %v", least, most)
 	}
 }

@@ -43,7 +43,7 @@ func (g *Group) drive(ctx context.Context, stop context.CancelCauseFunc) error {
 			g.mu.Lock()
 			g.node.Tick()
 			g.tickedAt = time.Now()
-			timer.Reset(g.nextTickLocked())
+			timer.Reset(g.untilTickLocked())
 			g.mu.Unlock()
 		case d := <-g.inbox:
 			g.step(d)

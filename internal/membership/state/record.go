@@ -121,10 +121,14 @@ func (r *ShardRecord) IsHome(name cluster.NodeName) bool { return slices.Contain
 func (r *ShardRecord) Barred(name cluster.NodeName) bool { return r.Alarmed(name) || r.IsLate(name) }
 
 // Holders returns, sorted, the nodes that may hold a piece of the shard.
-func (r *ShardRecord) Holders() []cluster.NodeName {
-	names := slices.Clone(r.Config.Late)
-	for _, m := range slices.Concat(r.Config.Members, r.LastOpen, r.Former) {
-		names = append(names, m.Node)
+func (r *ShardRecord) Holders() []cluster.NodeName { return sortedSet(r.appendHolders(nil)) }
+
+func (r *ShardRecord) appendHolders(names []cluster.NodeName) []cluster.NodeName {
+	names = append(slices.Grow(names, 4*len(r.Home)), r.Config.Late...)
+	for _, members := range [...][]cluster.Member{r.Config.Members, r.LastOpen, r.Former} {
+		for _, m := range members {
+			names = append(names, m.Node)
+		}
 	}
 	for _, p := range r.Config.Drop {
 		names = append(names, p.Node)
@@ -132,14 +136,19 @@ func (r *ShardRecord) Holders() []cluster.NodeName {
 	if r.Config.Recovery != nil {
 		names = append(names, r.Config.Recovery.Asked...)
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	return names
 }
 
 // Concerned returns, sorted, the nodes that must hear of the record at once.
 // Any other has no part in the shard, or will report a copy and so get one.
-func (r *ShardRecord) Concerned() []cluster.NodeName {
-	names := slices.Concat(r.Holders(), r.Home, r.Aside)
+func (r *ShardRecord) Concerned() []cluster.NodeName { return sortedSet(r.appendConcerned(nil)) }
+
+// appendConcerned may repeat a node.
+func (r *ShardRecord) appendConcerned(names []cluster.NodeName) []cluster.NodeName {
+	return append(append(r.appendHolders(names), r.Home...), r.Aside...)
+}
+
+func sortedSet(names []cluster.NodeName) []cluster.NodeName {
 	slices.Sort(names)
 	return slices.Compact(names)
 }

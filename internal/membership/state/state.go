@@ -203,15 +203,38 @@ func (s *State) Preview(name cluster.NodeName, shards []cluster.ShardID) *cluste
 	d := &cluster.Delta{Cluster: s.Cluster(), Version: s.version, Settings: s.Settings(), Levels: s.levels}
 	names := []cluster.NodeName{name}
 	for _, id := range shards {
-		d.Shards, names = append(d.Shards, &s.Shard(id).Config), append(names, s.Shard(id).Concerned()...)
+		r := s.Shard(id)
+		d.Shards, names = append(d.Shards, &r.Config), r.appendConcerned(names)
 	}
-	slices.Sort(names)
-	for _, name := range slices.Compact(names) {
+	for _, name := range sortedSet(names) {
 		if n := s.nodes.get(name); n != nil && !n.Removed {
 			d.Nodes = append(d.Nodes, n.Node)
 		}
 	}
 	return d
+}
+
+// Awaits reports whether a chain may stand still until the node has this record. An open one needs only its tail to know that.
+func (s *State) Awaits(r *ShardRecord, name cluster.NodeName) bool {
+	if full := r.Config.FullMembers(); r.Config.Open && len(full) > 0 {
+		return full[len(full)-1].Node == name
+	}
+	n := s.Node(name)
+	return n == nil || n.State != cluster.NodeDown
+}
+
+// Missed reports whether a node with these reports may lack news of the shards that a chain waits for.
+func (s *State) Missed(shards []cluster.ShardID, reports []cluster.Report) bool {
+	settled := make(map[cluster.ShardID]cluster.Epoch, len(reports))
+	for _, r := range reports {
+		if !r.WantOpen {
+			settled[r.Shard] = r.Epoch
+		}
+	}
+	return slices.ContainsFunc(shards, func(id cluster.ShardID) bool {
+		c := &s.Shard(id).Config
+		return !c.Open || settled[id] != c.Epoch
+	})
 }
 
 // RemovedAt returns the version that has the removal of the last node of this name, or zero.

@@ -59,11 +59,26 @@ type Report struct {
 
 // OnlyAdvances reports whether r has a later commit point than old, and no other news. Nothing waits for such a report.
 func (r Report) OnlyAdvances(old Report) bool {
-	later := r.Committed.Compare(old.Committed) > 0
+	return r.Committed.Compare(old.Committed) > 0 && r.saysTheSame(old)
+}
+
+// saysTheSame leaves the commit point out.
+func (r Report) saysTheSame(old Report) bool {
 	ranges := slices.Equal(r.Table(), old.Table()) && slices.Equal(r.Forfeits(), old.Forfeits())
 	cessions := slices.Equal(r.KnownCessions(), old.KnownCessions())
 	r.Committed, r.Ranges, r.Forfeited, r.Cessions = old.Committed, old.Ranges, old.Forfeited, old.Cessions
-	return later && ranges && cessions && r == old
+	return ranges && cessions && r == old
+}
+
+// CanWait reports whether no chain waits for the service to have r in place of old. Besides a later commit
+// point, it may show that the replica has taken a new epoch, or that its requests have been granted.
+func (r Report) CanWait(old Report) bool {
+	asks := r.WantOpen || r.CaughtUp || r.Holdings != nil
+	if asks || r.Epoch == 0 {
+		return r.OnlyAdvances(old)
+	}
+	old.Shard, old.Epoch, old.Taken, old.WantOpen, old.CaughtUp = r.Shard, r.Epoch, r.Taken, false, false
+	return r.saysTheSame(old)
 }
 
 // Table returns Ranges as a value.
