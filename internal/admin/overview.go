@@ -22,6 +22,11 @@ const (
 	ActivityPath = "/internal/v1/activity"
 
 	activityTimeout = 700 * time.Millisecond
+	// A question may cost a handshake, and a node that made thousands at once would be taken for failed. So those
+	// beyond askedAtOnce are askGap apart, or as much closer as lets them all begin within longestAsking.
+	askedAtOnce   = 128
+	askGap        = time.Millisecond
+	longestAsking = 3 * time.Second
 
 	// An overview has hotOfCluster partitions and keys. Each node gives more, since reads are spread over several.
 	hotOfCluster = 10
@@ -102,17 +107,25 @@ func (r *ReplicaActivity) Progress() string {
 	return fmt.Sprintf("lacks %s entries", humanize.Comma(int64(r.Missing)))
 }
 
-// Overview returns the overview of the first address that answers.
+// Overview returns the overview of the first address that answers. That of a large cluster is much work, so an idle member is asked first.
 func (c *Client) Overview(ctx context.Context) (*Overview, error) {
 	o := new(Overview)
-	err := c.read(ctx, func(address string, id cluster.ID) (bool, error) {
+	ask := func(address string, id cluster.ID) (bool, error) {
 		*o = Overview{}
 		// Without a quorum the server may itself spend most of statusTimeout on the members, before it asks the nodes.
-		err := c.do(ctx, id, 2*statusTimeout+activityTimeout, http.MethodGet, c.network.URL(address, OverviewPath), nil, o)
+		err := c.do(ctx, id, 2*statusTimeout+longestAsking+activityTimeout, http.MethodGet, c.network.URL(address, OverviewPath), nil, o)
 		return err == nil, err
-	})
-	if err != nil {
+	}
+	if id, follower := c.idleMember(); follower != "" {
+		if answered, _ := ask(follower, id); answered {
+			return o, nil
+		}
+	}
+	if err := c.read(ctx, ask); err != nil {
 		return nil, fmt.Errorf("get the cluster's overview: %w", err)
+	}
+	if o.Status != nil {
+		c.learn(o.Status)
 	}
 	return o, nil
 }
@@ -120,13 +133,18 @@ func (c *Client) Overview(ctx context.Context) (*Overview, error) {
 // Gather asks the status's nodes for their activity, side by side. It needs the node role.
 func (c *Client) Gather(ctx context.Context, s *Status) *Overview {
 	answers := make([]Activity, len(s.Nodes))
-	ctx, cancel := context.WithTimeout(ctx, activityTimeout)
+	gap := min(askGap, longestAsking/time.Duration(len(s.Nodes)+1))
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, activityTimeout+gap*time.Duration(max(len(s.Nodes)-askedAtOnce, 0)))
 	defer cancel()
 	// A node that does not answer is left out, so no task fails.
 	_ = parallel.Do(ctx, len(s.Nodes), quota.OpenFiles().Questions(), func(ctx context.Context, i int) error {
 		n := s.Nodes[i]
 		if n.State == cluster.NodeDown && s.Current {
 			return nil
+		}
+		if i >= askedAtOnce {
+			time.Sleep(time.Until(began.Add(gap * time.Duration(i-askedAtOnce))))
 		}
 		if c.do(ctx, s.Cluster, activityTimeout, http.MethodGet, c.network.URL(n.Address, ActivityPath), nil, &answers[i]) != nil {
 			answers[i] = Activity{}

@@ -51,11 +51,15 @@ func (c *Client) learn(s *Status) {
 	for i := range min(nodesLearnt, len(up)) {
 		addresses = append(addresses, up[i*len(up)/min(nodesLearnt, len(up))].Address)
 	}
+	var follower string
 	for _, m := range s.Membership {
-		addresses = append(addresses, m.Address)
+		if addresses = append(addresses, m.Address); s.Current && len(s.Nodes) > askedAtOnce && m.State == ServiceUp && !m.Leader {
+			follower = m.Address
+		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.follower = follower
 	if s.Current && len(addresses) > 0 || len(c.learnt) == 0 {
 		c.learnt = addresses
 	}
@@ -106,6 +110,12 @@ func (c *Client) known() (_ cluster.ID, favourite string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.cluster, c.favourite
+}
+
+func (c *Client) idleMember() (_ cluster.ID, address string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.cluster, c.follower
 }
 
 func (c *Client) setFavourite(address string) {

@@ -10,7 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"example.com/catena/internal/admin"
+	"example.com/catena/internal/base/files/quota"
 	"example.com/catena/internal/base/net/seeds"
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/cluster"
@@ -37,7 +40,6 @@ const (
 	// Each node limits the pace of its own checksums, so all nodes work at once.
 	// A head has a second shard to go on with while one waits for a flush.
 	shardsPerHead  = 2
-	shardsAtOnce   = 512
 	verifyAttempts = 5
 	// lookAgain is how often a head that is comparing must show that it is alive.
 	lookAgain = time.Second
@@ -63,12 +65,12 @@ func (c *verifyCommand) run(ctx context.Context, console *Console, operator *adm
 	}
 	client := seeds.Pin(c.HTTPClient(), status.Cluster)
 	defer client.CloseIdleConnections()
-	var newest atomic.Pointer[admin.Status]
+	newest := &sharedStatus{operator: operator}
 	newest.Store(status)
 	verdicts := make([]verdict, len(shards))
 	done := queueByHead(shards, func(i int) {
 		if ctx.Err() == nil {
-			verdicts[i] = c.compare(ctx, operator, client, &newest, shards[i].ID)
+			verdicts[i] = c.compare(ctx, client, newest, shards[i].ID)
 		}
 	})
 	for i := range shards {
@@ -100,7 +102,8 @@ func queueByHead(shards []admin.Shard, work func(i int)) []chan struct{} {
 		}
 		done[i], byHead[head] = make(chan struct{}), append(byHead[head], i)
 	}
-	slots := make(chan struct{}, shardsAtOnce)
+	// Each may need a second connection, for the signs of life.
+	slots := make(chan struct{}, 4*quota.OpenFiles().Questions())
 	for _, own := range byHead {
 		queue := make(chan int, len(own))
 		for _, i := range own {
@@ -149,9 +152,26 @@ func judge(verdicts []verdict) error {
 	return nil
 }
 
+// sharedStatus is the newest that any comparison has fetched. One node's failure ends many at once, and a large status is megabytes.
+type sharedStatus struct {
+	atomic.Pointer[admin.Status]
+	operator *admin.Client
+	fetching singleflight.Group
+}
+
+func (s *sharedStatus) refresh(ctx context.Context) *admin.Status {
+	_, _, _ = s.fetching.Do("", func() (any, error) {
+		if fresh, err := s.operator.Status(ctx); err == nil && len(fresh.Shards) >= len(s.Load().Shards) {
+			s.Store(fresh)
+		}
+		return nil, nil
+	})
+	return s.Load()
+}
+
 // compare tries again, with a new status, while the chain is changing. It gives up on a chain that stays as it is for --timeout.
 // It leaves the new status in newest, so that later shards do not wait for the same hung head.
-func (c *verifyCommand) compare(ctx context.Context, operator *admin.Client, client *http.Client, newest *atomic.Pointer[admin.Status], shard cluster.ShardID) verdict {
+func (c *verifyCommand) compare(ctx context.Context, client *http.Client, newest *sharedStatus, shard cluster.ShardID) verdict {
 	var first string
 	status := newest.Load()
 	for attempt, began := 1, time.Now(); ; attempt++ {
@@ -165,10 +185,7 @@ func (c *verifyCommand) compare(ctx context.Context, operator *admin.Client, cli
 		}
 		first = cmp.Or(first, err.Error())
 		epoch := status.Shards[shard].Epoch
-		if fresh, err := operator.Status(ctx); err == nil && len(fresh.Shards) >= len(status.Shards) {
-			status = fresh
-			newest.Store(fresh)
-		}
+		status = newest.refresh(ctx)
 		if attempt > 1 && status.Shards[shard].Epoch == epoch && time.Since(began) > c.Timeout {
 			return failed
 		}

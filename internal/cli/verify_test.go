@@ -101,12 +101,13 @@ func TestVerifySaysWhyAComparisonWasRepeated(t *testing.T) {
 	defer head.Close()
 	address := head.Listener.Addr().String()
 	status := &admin.Status{Nodes: []admin.Node{{Name: "db1", Address: address}}, Shards: []admin.Shard{{Members: []admin.Member{{Node: "db1"}}}}}
-	var newest atomic.Pointer[admin.Status]
+	var newest sharedStatus
 	newest.Store(status)
 	c := verifyCommand{clusterFlags: clusterFlags{Cluster: address, Timeout: 100 * time.Millisecond}}
 
 	for _, want := range []bool{true, false} {
-		v := c.compare(t.Context(), admin.NewClient(&c.Network, []string{address}), head.Client(), &newest, 0)
+		newest.operator = admin.NewClient(&c.Network, []string{address})
+		v := c.compare(t.Context(), head.Client(), &newest, 0)
 		if text := v.String(); !v.Equal || strings.Contains(text, reason) != want {
 			t.Errorf("after %d requests, verify printed %q", asked.Load(), text)
 		}
@@ -143,10 +144,11 @@ func TestVerifyFindsANewHeadAfterAShardWasAdded(t *testing.T) {
 	})
 	mux.HandleFunc(verify.Path, func(w http.ResponseWriter, _ *http.Request) { transport.WriteJSON(w, verify.Result{Equal: true}) })
 	server.Start()
-	var newest atomic.Pointer[admin.Status]
+	var newest sharedStatus
 	newest.Store(&admin.Status{Shards: make([]admin.Shard, 1)})
 	c := verifyCommand{clusterFlags: clusterFlags{Cluster: node.Address, Timeout: time.Minute}}
-	if v := c.compare(t.Context(), admin.NewClient(&c.Network, []string{node.Address}), server.Client(), &newest, 0); !v.Equal {
+	newest.operator = admin.NewClient(&c.Network, []string{node.Address})
+	if v := c.compare(t.Context(), server.Client(), &newest, 0); !v.Equal {
 		t.Error(v.String())
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 type waitCommand struct {
 	Nodes int           `env:"-" placeholder:"N" help:"Also wait until this many nodes are up and hold replicas."`
-	Whole bool          `env:"-" default:"true" negatable:"" help:"Wait until every shard has all its full copies. With --no-whole, one slow node in 50 may have stand-ins, and the next stop can leave a shard one full copy."`
+	Whole bool          `env:"-" default:"true" negatable:"" help:"Wait until every shard has had all its full copies. With --no-whole, one slow node in 50 may have had stand-ins all along, and the next stop can leave a shard one full copy."`
 	For   time.Duration `env:"-" default:"10m" help:"Give up after this long."`
 
 	clusterFlags `embed:""`
@@ -29,6 +29,8 @@ const (
 	quietFor = 2 * time.Second
 	// Among many nodes some are always slow, so one in benchedShare may be benched.
 	benchedShare = 50
+	// After inTurnAfter without a moment at which all shards are whole, it is enough that each has been.
+	inTurnAfter = 30 * time.Second
 )
 
 func (c *waitCommand) Run(ctx context.Context, console *Console) error {
@@ -61,17 +63,22 @@ func (c *waitCommand) wait(ctx context.Context, console *Console, operator *admi
 type gate struct {
 	command *waitCommand
 	last    admin.Status
-	// since is when the cluster came to rest. The shards that have had a benched node are restless, and their epochs do not count.
-	since    time.Time
-	restless map[cluster.ShardID]bool
+	// began is the time of the first status, and since is when the cluster came to rest.
+	began, since time.Time
+	// restless has the shards that have done without a node. In a large cluster some always do, so their epochs do not count there.
+	restless, wasWhole map[cluster.ShardID]bool
 }
 
-func (c *waitCommand) newGate() *gate { return &gate{command: c, restless: map[cluster.ShardID]bool{}} }
+func (c *waitCommand) newGate() *gate {
+	return &gate{command: c, restless: map[cluster.ShardID]bool{}, wasWhole: map[cluster.ShardID]bool{}}
+}
 
 // check returns nil when any one process can be stopped safely.
 func (g *gate) check(s *admin.Status, now time.Time) error {
-	err := g.command.repaired(s)
-	if g.changed(s) || err != nil {
+	g.began = cmp.Or(g.began, now)
+	g.note(s)
+	err := cmp.Or(g.whole(s, now), g.command.running(s))
+	if g.changed(s) || err != nil && mayBench(s) == 0 {
 		g.since = now
 	}
 	if g.last = *s; err != nil {
@@ -83,12 +90,21 @@ func (g *gate) check(s *admin.Status, now time.Time) error {
 	return launch.Ready(s, nil)
 }
 
-func (g *gate) changed(s *admin.Status) bool {
+func (g *gate) note(s *admin.Status) {
+	if mayBench(s) == 0 {
+		return
+	}
 	for i := range s.Shards {
-		if shard := &s.Shards[i]; shard.Benched != "" && g.command.mayBench(s) > 0 {
+		switch shard := &s.Shards[i]; {
+		case shard.Whole:
+			g.wasWhole[shard.ID] = true
+		case shard.Benched != "" || slices.ContainsFunc(shard.Members, func(m admin.Member) bool { return m.StandIn }):
 			g.restless[shard.ID] = true
 		}
 	}
+}
+
+func (g *gate) changed(s *admin.Status) bool {
 	if len(g.restless) == 0 {
 		return s.Version != g.last.Version
 	}
@@ -96,8 +112,8 @@ func (g *gate) changed(s *admin.Status) bool {
 		!slices.EqualFunc(s.Shards, g.last.Shards, func(a, b admin.Shard) bool { return a.Epoch == b.Epoch || g.restless[a.ID] })
 }
 
-func (c *waitCommand) mayBench(s *admin.Status) int {
-	if c.Whole || !s.Current || len(s.LostRanges) > 0 {
+func mayBench(s *admin.Status) int {
+	if !s.Current || len(s.LostRanges) > 0 {
 		return 0
 	}
 	return len(s.Nodes) / benchedShare
@@ -114,13 +130,13 @@ func benched(s *admin.Status) (nodes []cluster.NodeName) {
 }
 
 // whole returns nil if the shards lack nothing but a few benched nodes. One that has restarted is never among those before it has caught up.
-func (c *waitCommand) whole(s *admin.Status) error {
-	most := c.mayBench(s)
-	if most == 0 {
+func (g *gate) whole(s *admin.Status, now time.Time) error {
+	most, strict := mayBench(s), g.command.Whole
+	if most == 0 || strict && now.Sub(g.began) < inTurnAfter {
 		return launch.Whole(s, nil)
 	}
 	for i := range s.Shards {
-		if shard := &s.Shards[i]; !shard.Whole && shard.Benched == "" {
+		if shard := &s.Shards[i]; !shard.Whole && (shard.Benched == "" || strict && !g.wasWhole[shard.ID]) {
 			return fmt.Errorf("shard %d: %s", shard.ID, shard.Problem)
 		}
 	}
@@ -130,10 +146,8 @@ func (c *waitCommand) whole(s *admin.Status) error {
 	return nil
 }
 
-func (c *waitCommand) repaired(s *admin.Status) error {
-	if err := c.whole(s); err != nil {
-		return err
-	}
+// running returns nil if the members are, and the nodes that hold replicas.
+func (c *waitCommand) running(s *admin.Status) error {
 	for _, m := range s.Membership {
 		if m.State != admin.ServiceUp {
 			return fmt.Errorf("the member %s is %s", m.Name, m.State)

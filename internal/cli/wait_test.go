@@ -49,6 +49,12 @@ func TestWhatAWaitPutsUpWith(t *testing.T) {
 		"moves beside slow nodes":              {nodes: 100, benched: 1, change: func(s *admin.Status, second int) { s.Shards[99-second].Epoch++ }},
 		"a chain that has not opened":          {nodes: 100, benched: 1, change: func(s *admin.Status, _ int) { s.Ready = false }},
 		"a status that is not current":         {nodes: 100, benched: 1, change: func(s *admin.Status, _ int) { s.Current, s.Ready = false, false }},
+		"slow nodes in turn, and a chain that is changing in every other second": {nodes: 100, benched: 1, ends: true, change: func(s *admin.Status, second int) {
+			s.Shards[second].Members = []admin.Member{{StandIn: true}}
+			if second%2 == 0 {
+				s.Shards[second].Benched, s.Ready = "", false
+			}
+		}},
 		"a member that is down": {nodes: 100, benched: 1, change: func(s *admin.Status, _ int) {
 			s.Membership = []admin.ServiceMember{{State: admin.ServiceDown}}
 		}},
@@ -82,8 +88,38 @@ func TestAWaitExcusesNoNodeUnlessItIsToldTo(t *testing.T) {
 		}
 		s := wholeStatus(100)
 		benchInTurn(s, 0, 1)
-		if err := parsed.Wait.whole(s); (err == nil) != excuses {
+		if err := parsed.Wait.newGate().whole(s, time.Time{}); (err == nil) != excuses {
 			t.Errorf("%s: %v", args, err)
+		}
+	}
+}
+
+func TestAWaitEndsAmongSlowNodesOnceEachShardHasBeenWhole(t *testing.T) {
+	const nodes, longest = 200, 100
+	for name, c := range map[string]struct {
+		change func(s *admin.Status, second int)
+		endsAt int
+	}{
+		"slow nodes in turn": {func(s *admin.Status, second int) { benchInTurn(s, second, 2) }, 30},
+		"for ten seconds": {func(s *admin.Status, second int) {
+			if benchInTurn(s, min(second, 10), 2*min(max(10-second, 0), 1)); second >= 10 {
+				s.Whole = true
+			}
+		}, 10},
+		"beside one that has been out from the start": {func(s *admin.Status, second int) {
+			benchInTurn(s, second, 2)
+			s.Shards[nodes-1].Whole, s.Shards[nodes-1].Benched = false, s.Nodes[nodes-1].Name
+		}, longest},
+	} {
+		g, second := (&waitCommand{Whole: true}).newGate(), 0
+		for ; second < longest; second++ {
+			s := wholeStatus(nodes)
+			if c.change(s, second); g.check(s, time.Unix(int64(second), 0)) == nil {
+				break
+			}
+		}
+		if second != c.endsAt {
+			t.Errorf("%s: it ended after %d s, not %d", name, second, c.endsAt)
 		}
 	}
 }

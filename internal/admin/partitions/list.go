@@ -49,7 +49,7 @@ func (c Cluster) List(ctx context.Context, q Query) ([]Partition, error) {
 	named, largest, tally := q.Named, 0, new(heat.Tally)
 	if len(q.Named) == 0 {
 		if !q.Largest {
-			tally = c.heat(ctx, question{Most: q.Most})
+			tally = c.heat(ctx, question{Most: q.Most}, func(cluster.NodeName) bool { return true })
 		}
 		for _, spot := range tally.Hottest(q.Most, 0).Partitions {
 			named = append(named, spot.Partition)
@@ -66,10 +66,14 @@ func (c Cluster) List(ctx context.Context, q Query) ([]Partition, error) {
 	}
 	// A partition's reads go to several nodes, and it need not be among the hottest of each.
 	var listed question
+	serving := map[cluster.NodeName]bool{}
 	for _, p := range list {
 		listed.Named = append(listed.Named, p.Partition)
+		for _, m := range c.Status.Shards[p.Shard].Members {
+			serving[m.Node] = true
+		}
 	}
-	q.order(list, c.heat(ctx, listed))
+	q.order(list, c.heat(ctx, listed, func(name cluster.NodeName) bool { return serving[name] }))
 	return list, cmp.Or(ctx.Err(), err)
 }
 
@@ -97,12 +101,15 @@ func (c Cluster) eachNode(ctx context.Context, ask func(admin.Node)) {
 }
 
 // heat passes over a node that does not answer, as the calls do.
-func (c Cluster) heat(ctx context.Context, q question) *heat.Tally {
+func (c Cluster) heat(ctx context.Context, q question, asked func(cluster.NodeName) bool) *heat.Tally {
 	var (
 		mu    sync.Mutex
 		tally heat.Tally
 	)
 	c.eachNode(ctx, func(n admin.Node) {
+		if !asked(n.Name) {
+			return
+		}
 		if a, err := c.ask(ctx, n, q, heatTimeout); err == nil {
 			mu.Lock()
 			defer mu.Unlock()

@@ -3,6 +3,7 @@ package agent
 import (
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,8 @@ type mirror struct {
 	// nodes also lists the nodes that were removed.
 	nodes  map[cluster.NodeName]cluster.MapVersion
 	shards []cluster.MapVersion
+	// routes is like shards, but leaves out the changes that only open an epoch. No client acts on those, and they are half of a repair.
+	routes []cluster.MapVersion
 	// nodesAt is the highest version in nodes. Most deltas have no node, and need not look at each.
 	nodesAt cluster.MapVersion
 	// whole encodes the map once for all the clients that start while it lasts.
@@ -38,9 +41,9 @@ type mirror struct {
 // manyChanges are worth sharing.
 const manyChanges = 128
 
-// packedSince is since as the reply for wire.MapTag. It may begin earlier, and so repeat up to as many changes as it has to bring.
+// packedSince is the reply for wire.MapTag, which goes by routes. It may begin earlier, and so repeat up to as many changes as it has to bring.
 func (r *mirror) packedSince(version cluster.MapVersion) []byte {
-	_, d := r.since(version)
+	_, d := r.changes(version, &r.routes)
 	if d == nil {
 		return nil
 	}
@@ -77,16 +80,31 @@ func (r *mirror) apply(since cluster.MapVersion, d *cluster.Delta) error {
 	for _, n := range d.Nodes {
 		r.nodes[n.Name], r.nodesAt = d.Version, d.Version
 	}
+	old := m
 	m = m.With(d)
+	r.routes = append(r.routes, make([]cluster.MapVersion, len(m.Shards)-len(r.routes))...)
 	r.shards = append(r.shards, make([]cluster.MapVersion, len(m.Shards)-len(r.shards))...)
 	for _, c := range d.Shards {
-		if c != nil && int(c.Shard) < len(r.shards) {
-			r.shards[c.Shard] = d.Version
+		if c == nil || int(c.Shard) >= len(r.shards) {
+			continue
+		}
+		if r.shards[c.Shard] = d.Version; !onlyOpens(old, d.Version, c) {
+			r.routes[c.Shard] = d.Version
 		}
 	}
 	r.whole.Store(new(sync.OnceValue(func() []byte { return r.encode(0) })))
 	r.current.Store(m)
 	return nil
+}
+
+// onlyOpens reports whether c, of that version, differs from the map's in nothing else. A later generation replaces all of a client's map.
+func onlyOpens(m *cluster.Map, version cluster.MapVersion, c *cluster.Config) bool {
+	if m == nil || m.Version.Generation() != version.Generation() || int(c.Shard) >= len(m.Shards) || m.Shards[c.Shard].Epoch != c.Epoch {
+		return false
+	}
+	opened := *m.Shards[c.Shard]
+	opened.Open = true
+	return reflect.DeepEqual(&opened, c)
 }
 
 // encodedSince is since in JSON.
@@ -111,6 +129,10 @@ func encodeDelta(d *cluster.Delta) (encoded []byte) {
 
 // since returns the map and what changed in it after version. Both are nil before the first map.
 func (r *mirror) since(version cluster.MapVersion) (*cluster.Map, *cluster.Delta) {
+	return r.changes(version, &r.shards)
+}
+
+func (r *mirror) changes(version cluster.MapVersion, shards *[]cluster.MapVersion) (*cluster.Map, *cluster.Delta) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	m := r.current.Load()
@@ -138,7 +160,7 @@ func (r *mirror) since(version cluster.MapVersion) (*cluster.Map, *cluster.Delta
 		}
 		d.RemovedRuns = d.RemovedRuns.With(name, m.RemovedRuns[name])
 	}
-	for id, changed := range r.shards {
+	for id, changed := range *shards {
 		if changed > version {
 			d.Shards = append(d.Shards, m.Shards[id])
 		}

@@ -35,3 +35,25 @@ func TestASharedAnswerLeavesNoChangeOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientIsNotToldThatAnEpochHasOnlyOpened(t *testing.T) {
+	var r mirror
+	for i, shards := range [][]*cluster.Config{
+		{{Shard: 0, Epoch: 1}, {Shard: 1, Epoch: 1}, {Shard: 2, Epoch: 1}},
+		{{Shard: 0, Epoch: 1, Open: true}, {Shard: 1, Epoch: 2, Open: true}, {Shard: 2, Epoch: 1, Open: true, Count: 3}},
+	} {
+		version := cluster.MapVersion(i + 1)
+		if err := r.apply(version-1, &cluster.Delta{Cluster: "c", Version: version, Settings: cluster.Settings{Shards: 3}, Shards: shards}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for since, want := range []int{3, 2, 0} {
+		var got cluster.Delta
+		if err := json.Unmarshal(r.packedSince(cluster.MapVersion(since)), &got); err != nil || got.Version != 2 || len(got.Shards) != want {
+			t.Errorf("since %d: %d shards up to version %d, and %v", since, len(got.Shards), got.Version, err)
+		}
+	}
+	if _, all := r.since(1); len(all.Shards) != 3 {
+		t.Errorf("another node is told of %d shards", len(all.Shards))
+	}
+}

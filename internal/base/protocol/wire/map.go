@@ -10,7 +10,7 @@ import (
 // MapShard stands in the place of a shard in a frame that asks for the map. Its body is the version that the client has.
 const MapShard = math.MaxUint32
 
-// MapTag is that of the answer, which is what PackMap makes of the changes in JSON.
+// MapTag is that of the answer, which is what PackMap makes of the changes in JSON. It may leave out that an epoch has opened.
 const MapTag = LatchedTag - 1
 
 // maxPackedMap holds the repair of a rack among 10,000 shards.
