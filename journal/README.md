@@ -155,6 +155,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [levels](levels.md) | Upgrading node by node |
 | [settings](settings.md) | Settings that were misread in silence |
 | [watching](watching.md) | The status page and the metrics |
+| [the-manual](the-manual.md) | Rewriting the manual for newcomers, and what keeps it true |
 
 ## Testing
 
