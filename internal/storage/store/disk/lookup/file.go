@@ -163,7 +163,10 @@ func (f *file) findNamed(names block.Handle) error {
 	for more := entries.First(); more; more = entries.Next() {
 		switch handle, _ := block.DecodeHandle(entries.Value()); string(entries.Key().UserKey) {
 		case "fullfilter." + Filter{}.Name():
-			f.filter.handle = handle
+			// A shorter one passes every key, and is not worth a read or a place.
+			if handle.Length >= wordSize {
+				f.filter.handle = handle
+			}
 		case "rocksdb.range_del2":
 			f.deletedSize = handle.Length
 		}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -17,6 +18,10 @@ const (
 	// The open tables' maps may take half of the limit, or leastMaps.
 	leastMaps      = 1 << 20
 	openingInLimit = 4
+	// slackInRoom is the part of the room that is left for level 0 to grow into.
+	slackInRoom = 8
+	// levels is how many a database has.
+	levels = len(pebble.Options{}.Levels)
 )
 
 // Memory is the room that a node's lookups have for filters and indexes.
@@ -32,16 +37,22 @@ type Memory struct {
 	opening *semaphore.Weighted
 	// nextSweep is in Unix nanoseconds.
 	nextSweep atomic.Int64
-	// lastRank is at least the rank of every filter that is kept. It changes under mu.
-	lastRank atomic.Int64
+	// lastRank is at least the rank of every filter that is kept, and droppedRank that of the last which made way, or zero. They change under mu.
+	lastRank, droppedRank atomic.Int64
 
 	mu   sync.Mutex
 	open map[*table]struct{}
+	// filters has those whose filters are kept, by rank.
+	filters [levels]map[*table]struct{}
 }
 
 // NewMemory returns room for limit bytes.
 func NewMemory(limit int64) *Memory {
-	return &Memory{limit: limit, opening: semaphore.NewWeighted(limit / openingInLimit), open: map[*table]struct{}{}}
+	m := &Memory{limit: limit, opening: semaphore.NewWeighted(limit / openingInLimit), open: map[*table]struct{}{}}
+	for r := range m.filters {
+		m.filters[r] = map[*table]struct{}{}
+	}
+	return m
 }
 
 // Withhold sets how much of the limit is taken by others. Half of it always remains. What is kept already goes only as usual.
@@ -75,8 +86,8 @@ func indexRank(level rank) rank { return max(level-2, 0) }
 
 // take reports whether a block may be kept. Filters of a later rank make way for it.
 func (m *Memory) take(size int64, r rank) bool {
-	for m.used.Load()+size > m.Room() {
-		if m.sweepSoon(); size > m.Room() || r >= rank(m.lastRank.Load()) || !m.dropFilterAfter(r) {
+	for room := m.roomFor(r); m.used.Load()+size > room; {
+		if m.sweepSoon(); size > room || r >= rank(m.lastRank.Load()) || !m.dropFilterAfter(r) {
 			return false
 		}
 	}
@@ -84,32 +95,54 @@ func (m *Memory) take(size int64, r rank) bool {
 	return true
 }
 
+// roomFor keeps the ranks that have had to make way out of the last part of the room. Level 0 grows and is merged
+// all the time, and they would otherwise be read again after each merge, only to go with the next flushes.
+func (m *Memory) roomFor(r rank) int64 {
+	room := m.Room()
+	if dropped := rank(m.droppedRank.Load()); dropped > 0 && r >= dropped {
+		return room - room/slackInRoom
+	}
+	return room
+}
+
 // noteFilter follows the keeping of a filter, and its table's move to another level.
-func (m *Memory) noteFilter(r rank) {
+func (m *Memory) noteFilter(t *table) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.lastRank.Store(max(m.lastRank.Load(), int64(r)))
+	m.forgetFilterLocked(t)
+	if f, r := t.open.Load(), t.filterRank(); f != nil && f.filter.kept.Load() != nil {
+		m.filters[r][t] = struct{}{}
+		m.lastRank.Store(max(m.lastRank.Load(), int64(r)))
+	}
+}
+
+func (m *Memory) forgetFilterLocked(t *table) {
+	for _, tables := range m.filters {
+		delete(tables, t)
+	}
 }
 
 // dropFilterAfter frees a filter of the last rank, and reports whether that comes after r.
 func (m *Memory) dropFilterAfter(r rank) bool {
-	var (
-		last     *table
-		lastRank rank
-	)
+	t := m.takeFilterAfter(r)
+	if t != nil {
+		t.dropFilter()
+	}
+	return t != nil
+}
+
+func (m *Memory) takeFilterAfter(r rank) *table {
 	m.mu.Lock()
-	for t := range m.open {
-		if f := t.open.Load(); f != nil && f.filter.kept.Load() != nil && t.filterRank() > lastRank {
-			last, lastRank = t, t.filterRank()
+	defer m.mu.Unlock()
+	for last := rank(m.lastRank.Load()); last > r; last-- {
+		for t := range m.filters[last] {
+			delete(m.filters[last], t)
+			m.droppedRank.Store(int64(last))
+			return t
 		}
+		m.lastRank.Store(int64(last - 1))
 	}
-	m.lastRank.Store(int64(lastRank))
-	m.mu.Unlock()
-	if lastRank <= r {
-		return false
-	}
-	last.dropFilter()
-	return true
+	return nil
 }
 
 func (m *Memory) give(size int64) { m.used.Add(-size) }
@@ -156,6 +189,7 @@ func (m *Memory) leave(t *table, f *file) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.open, t)
+	m.forgetFilterLocked(t)
 }
 
 func (m *Memory) sweepSoon() {

@@ -27,11 +27,13 @@ type fixture struct {
 	reads int
 }
 
-func newFixture(t *testing.T, m *Memory) *fixture {
+func newFixture(t *testing.T, m *Memory) *fixture { return newFixtureWith(t, m, Filter{}) }
+
+func newFixtureWith(t *testing.T, m *Memory, filter Filter) *fixture {
 	o := &pebble.Options{FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatTableFormatV6, DisableWAL: true, DisableAutomaticCompactions: true}
 	o.Experimental.EnableColumnarBlocks = func() bool { return false }
 	o.Levels[0] = pebble.LevelOptions{
-		BlockSize: 256, IndexBlockSize: 1024, FilterPolicy: Filter{},
+		BlockSize: 256, IndexBlockSize: 1024, FilterPolicy: filter,
 		Compression: func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
 	o.EnsureDefaults()
@@ -110,6 +112,39 @@ func TestDeepFiltersMakeWayForThoseOfLevel0(t *testing.T) {
 	}
 	if f.Close(); f.memory.used.Load() != 0 {
 		t.Errorf("%d bytes are left", f.memory.used.Load())
+	}
+}
+
+func TestAnEmptyFilterIsNeitherReadNorKept(t *testing.T) {
+	f := newFixtureWith(t, NewMemory(1<<20), Filter{OnlyFor: 'n'})
+	f.read(t, 37)
+	for table := range f.memory.open {
+		if filter := table.open.Load().filter.content(); filter != nil {
+			t.Errorf("a filter of %d bytes is kept", len(filter))
+		}
+	}
+}
+
+func TestAFilterThatMadeWayDoesNotComeAndGoWithLevel0(t *testing.T) {
+	const step = 37
+	m := NewMemory(1 << 20)
+	deep := newFixture(t, m)
+	must(t, deep.db.Compact(t.Context(), key(0), key(keys), false))
+	deep.Changed()
+	deep.read(t, step)
+	usual := deep.read(t, step)
+	m.limit = m.used.Load() + 100
+	for range 5 {
+		shallow := newFixture(t, m)
+		shallow.read(t, keys)
+		shallow.Close()
+		if reads := deep.read(t, step); reads > usual {
+			t.Fatalf("the lookups took %d reads, and %d before", reads, usual)
+		}
+	}
+	m.limit *= 2
+	if reads := deep.read(t, step); reads != usual+1 {
+		t.Errorf("with room for the filter the lookups took %d reads, and %d before", reads, usual)
 	}
 }
 

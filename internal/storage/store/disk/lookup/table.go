@@ -171,7 +171,7 @@ func (t *table) filterRank() rank { return rank(t.level.Load()) }
 // moveTo notes the table's level.
 func (t *table) moveTo(level int) {
 	if t.level.Swap(int64(level)) != int64(level) && t.open.Load() != nil {
-		t.tables.memory.noteFilter(rank(level))
+		t.tables.memory.noteFilter(t)
 	}
 }
 
@@ -190,7 +190,7 @@ func (t *table) keep(f *file, p *part, r rank) []byte {
 	var buffer []byte
 	content := f.read(p.handle, &buffer)
 	if p == &f.filter {
-		defer memory.noteFilter(r)
+		defer memory.noteFilter(t)
 	} else {
 		content = shrink(content)
 	}
