@@ -122,11 +122,7 @@ func (n *census) survey(ctx context.Context, i int, all bool) ([]item, error) {
 	if err != nil {
 		return nil, err
 	}
-	last, _, _, err := splitName(p.last)
-	if err != nil {
-		return nil, err
-	}
-	u := usage{newest: last.version, dead: unlisted(p.fileSize, items), short: n.wanted - p.fileSize}
+	u := usage{dead: unlisted(p.fileSize, items), short: n.wanted - p.fileSize}
 	if !all {
 		items = sample(items, n.probes*int(min(max(p.fileSize, smallPack), FullPack))/FullPack)
 	}
@@ -189,7 +185,7 @@ func (n *census) rewrite(ctx context.Context, from, to int, kept []item, class *
 	}
 	merged := pack{kept[0].name, listKey(kept[len(kept)-1].name), 0, n.fewOf(kept)}
 	n.packs = slices.Replace(n.packs, from, to, merged)
-	n.usage = slices.Replace(n.usage, from, to, usage{live: sizeOf(kept), short: n.wanted - sizeOf(kept), newest: n.usage[to-1].newest})
+	n.usage = slices.Replace(n.usage, from, to, usage{live: sizeOf(kept), short: n.wanted - sizeOf(kept)})
 	return err
 }
 

@@ -1,10 +1,6 @@
 package packs
 
-import (
-	"math"
-
-	"example.com/catena/internal/base/protocol/wire"
-)
+import "math"
 
 // fileWaste is the dead bytes that one more file counts as, so that small packs get merged.
 const fileWaste = 128 << 10
@@ -14,8 +10,6 @@ type usage struct {
 	live, dead int64
 	// short is what the pack lacks of the size that the node's memory asks for. It counts as waste while there is another to merge it with.
 	short int64
-	// newest is the version on its last shelf.
-	newest wire.Version
 }
 
 // total returns the live bytes of some packs, and what rewriting them as one would save.
@@ -51,20 +45,22 @@ func wasteShare(packs []usage) float64 {
 //
 // Young values die soon, so a young pack's live bytes would be copied in vain,
 // while an old pack would keep its dead ones for long. Age therefore counts beside the yield.
+// It is the bytes of the later packs. Versions would not do: they jump with each change of the chain,
+// and have no bound, so a nearly full pack that is old enough would outrank a young one that is dead.
 func choose(packs []usage) (from, to int) {
-	best := 0.0
-	for first := range packs {
+	best, later := 0.0, int64(0)
+	for last := len(packs) - 1; last >= 0; last-- {
 		var run merger
-		for last := first; last < len(packs); last++ {
-			p := &packs[last]
-			if run.add(p); run.live > FullPack && last > first {
+		weight := math.Sqrt(float64(later + fileWaste))
+		for first := last; first >= 0; first-- {
+			if run.add(&packs[first]); run.live > FullPack && last > first {
 				break
 			}
-			age := float64(packs[len(packs)-1].newest-p.newest) + 1
-			if worth := float64(run.waste()) / float64(run.live+fileWaste) * math.Sqrt(age); worth > best {
+			if worth := float64(run.waste()) / float64(run.live+fileWaste) * weight; worth > best {
 				best, from, to = worth, first, last+1
 			}
 		}
+		later += packs[last].live + packs[last].dead
 	}
 	return from, to
 }
