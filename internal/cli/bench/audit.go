@@ -84,13 +84,20 @@ func conserved(found []stock, players int) error {
 	return errors.Join(faults...)
 }
 
+func (b *Bench) newStocktaking(realm int, adopting bool) *stocktaking {
+	return &stocktaking{world: b.world, ledger: b.ledger, witness: b.witness, realm: realm, adopting: adopting, itemKeys: map[int]uint64{}}
+}
+
 func (b *Bench) takeRealmStock(ctx context.Context, realm int, adopting bool) (*stocktaking, error) {
-	count := &stocktaking{world: b.world, ledger: b.ledger, witness: b.witness, realm: realm, adopting: adopting}
+	count := b.newStocktaking(realm, adopting)
 	for item, err := range b.client(realm).Browse(ctx, b.Partition(realm), catena.Prefix(playerPrefix)) {
 		if err != nil {
 			return count, fmt.Errorf("read %s: %w", b.Partition(realm), err)
 		}
 		count.add(&item)
+	}
+	for _, key := range count.adopted {
+		b.ledger.itemKeys.enter(realm, key.buyer, key.created, 0)
 	}
 	return count, nil
 }
@@ -107,12 +114,21 @@ type stocktaking struct {
 	keys    int
 	lastKey string
 	totals  stock
+	// itemKeys has the digest of each player's. adopted stands for those that the ledger is to take once all are read.
+	itemKeys map[int]uint64
+	adopted  []trade
 	// wrong counts the keys that are not as they should be, and firstWrong describes one.
 	wrong      int
 	firstWrong error
 }
 
 func (s *stocktaking) add(item *catena.Item) {
+	if player, seed, ok := s.world.parseItemKey(item); ok && s.ledger.itemKeys != nil {
+		if s.itemKeys[player] ^= seed; s.adopting {
+			s.adopted = append(s.adopted, trade{buyer: player, created: seed})
+		}
+		return
+	}
 	if err := s.check(item); err != nil {
 		if s.wrong++; s.wrong == 1 {
 			s.firstWrong = err
@@ -167,6 +183,9 @@ func (s *stocktaking) verdict() error {
 	var faults []error
 	if want := players * len(s.world.names); s.keys != want {
 		faults = append(faults, fmt.Errorf("there are %d keys instead of %d", s.keys, want))
+	}
+	if s.ledger.itemKeys != nil {
+		faults = append(faults, s.ledger.itemKeys.check(s.realm, s.itemKeys))
 	}
 	if s.wrong > 0 {
 		faults = append(faults, fmt.Errorf("%d of the keys are wrong; the first: %w", s.wrong, s.firstWrong))

@@ -100,6 +100,9 @@ func New(c Config) (*Bench, error) {
 	}
 	b.forgetPlayers()
 	b.picker, b.ledger = newPicker(&b.config.Workload), newLedger(c.Realms, c.Players)
+	if c.Kestrel != nil && c.Kestrel.ItemKeys {
+		b.ledger.itemKeys = newItemKeys(b.world)
+	}
 	_, _ = rand.Read(b.blob) // it never fails
 	if c.Via.usesGateway() {
 		return b, b.connectGateways()

@@ -76,6 +76,8 @@ func (s *slot) draw(intended time.Duration) {
 	case s.kind.isTrade():
 		if s.kind, s.trade = kindTrade, w.picker.trade(w.random, realm); s.trade.spans() {
 			s.kind = kindCross
+		} else if w.ledger.itemKeys != nil {
+			w.ledger.itemKeys.plan(&s.trade)
 		}
 	case w.config.Kestrel != nil:
 		s.drawKestrel(realm)

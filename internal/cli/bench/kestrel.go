@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"example.com/catena"
@@ -20,6 +21,7 @@ type Kestrel struct {
 	TradesPerSave  float64       `default:"30" help:"Trades for each save of an online player, or 0 for no saves (an assumption)."`
 	TradesPerLogin float64       `default:"180" help:"Trades for each login, which reads a whole offline player, or 0 for no logins (an assumption)."`
 	LastingSaves   bool          `help:"Let the online players of all realms save in turn, so that few saves are overwritten before their flush."`
+	ItemKeys       bool          `help:"Let each trade create a key for the buyer, which must be absent, and delete an earlier one."`
 	Waves          Waves         `embed:"" prefix:"wave-"`
 	Age            int           `placeholder:"N" help:"Before measuring, overwrite each save until it has been overwritten N times."`
 	BulkP99        time.Duration `default:"50ms" name:"bulk-p99" env:"CATENA_BULK_P99" help:"The p99 that logins and saves must keep for a rate to hold."`
@@ -162,6 +164,12 @@ func (s *slot) checkGold() error {
 func (s *slot) checkLogin(snapshot *catena.Snapshot) error {
 	w, realm, player := s.worker, s.trade.realm, s.trade.buyer
 	found := snapshot.Pages[0].Items
+	if w.config.Kestrel.ItemKeys {
+		found = slices.DeleteFunc(slices.Clone(found), func(item catena.Item) bool {
+			_, _, ok := w.world.parseItemKey(&item)
+			return ok
+		})
+	}
 	if len(found) != len(w.world.sorted) {
 		return fmt.Errorf("a login of player %d found %d keys instead of %d", player, len(found), len(w.world.sorted))
 	}

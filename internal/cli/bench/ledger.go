@@ -18,6 +18,8 @@ type ledger struct {
 	changes []holdings
 	// fees is what the house has.
 	fees atomic.Int64
+	// itemKeys is nil unless keys come and go.
+	itemKeys *itemKeys
 }
 
 // holdings are a player's changes since the load.
@@ -42,6 +44,9 @@ func (l *ledger) enter(t *trade) {
 	seller.gold.Add(t.price - t.house.fee())
 	if fee := t.house.fee(); fee > 0 {
 		l.fees.Add(fee)
+	}
+	if t.created != 0 {
+		l.itemKeys.enter(t.realm, t.buyer, t.created, t.deleted)
 	}
 	buyer.stock[t.item-firstItem].Add(1)
 	seller.stock[t.item-firstItem].Add(-1)

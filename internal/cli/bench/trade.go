@@ -20,7 +20,9 @@ type trade struct {
 	item        int
 	price       int64
 	receiptSeed uint64
-	id          catena.ID
+	// created and deleted, unless zero, are the seeds of item keys.
+	created, deleted uint64
+	id               catena.ID
 }
 
 // appliedTrade is a trade with the cluster's answer. A zero version is none.
@@ -87,6 +89,9 @@ func (c *caller) build(t *trade) *catena.Txn {
 	}
 	if t.spans() {
 		return c.buildAcross(t)
+	}
+	if t.created != 0 {
+		c.addItemKeys(t)
 	}
 	return c.txn.Spend(buyer[goldField], t.price).Add(seller[goldField], t.price).
 		Spend(seller[t.item], 1).Add(buyer[t.item], 1).

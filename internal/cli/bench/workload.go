@@ -139,6 +139,9 @@ func (w *Workload) shape() string {
 	shape := fmt.Sprintf("--realms %d --players %d", w.Realms, w.Players)
 	if w.Kestrel != nil {
 		shape += fmt.Sprintf(" --inventory %d --save-size %d", w.Kestrel.Inventory, w.Kestrel.SaveSize)
+		if w.Kestrel.ItemKeys {
+			shape += " --item-keys"
+		}
 	}
 	return shape
 }
