@@ -6,6 +6,9 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sort"
+
+	"github.com/zeebo/xxh3"
 
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/background"
@@ -21,7 +24,7 @@ const (
 	lookUpCost = 2 << 10
 )
 
-// census is a database's packs, in order, with what is known of each.
+// census is a database's packs, in order, with what is known of each. It is only an estimate, on which no value is dropped.
 type census struct {
 	db     *disk.DB
 	latest *Latest
@@ -29,31 +32,81 @@ type census struct {
 	probes int
 	// wanted is the size that packs should have.
 	wanted int64
-	packs  []pack
-	usage  []usage
+	// updated is the highest shelf that Latest had at the last update.
+	updated shelf
+	packs   []pack
+	usage   []usage
 }
 
 type pack struct {
-	first, last []byte
-	fileSize    int64
-	// live has a few of the live ones, each with the size that it stands for. A list of all would grow with the database.
-	live []item
+	disk.Table
+	// probes are a sample of the values that pass for live. A list of all would grow with the database.
+	probes []probe
+	// witnesses are a smaller one, with their names.
+	witnesses []item
+	// memory is about what it takes to rewrite the pack: its list, and a value in its block and in its new pack.
+	memory int
 }
 
-func takeCensus(ctx context.Context, db *disk.DB, latest *Latest, wasteInLive int64, through wire.Version, keeps func(name []byte) bool) (*census, error) {
-	tables, err := packsBetween(db, 0, through)
+// probe stands for so many bytes. It has only the hash of its row's key, which may be long.
+type probe struct {
+	row  uint64
+	size int
+}
+
+func newCensus(db *disk.DB, latest *Latest, wasteInLive int64, keeps func(name []byte) bool) *census {
+	return &census{db: db, latest: latest, keeps: keeps, probes: deadProbes * int(wasteInLive+1)}
+}
+
+// update surveys the packs that are new. Of the others it reads nothing, and takes those values for dead whose rows have been given later ones.
+func (n *census) update(ctx context.Context, through wire.Version) error {
+	tables, err := packsBetween(n.db, 0, through)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	n := &census{db: db, latest: latest, keeps: keeps, probes: deadProbes * int(wasteInLive+1), packs: make([]pack, len(tables)), usage: make([]usage, len(tables))}
-	n.wanted = latest.shared.wantedPack()
+	var replaced map[uint64]shelf
+	replaced, n.updated = n.latest.since(n.updated)
+	n.wanted = n.latest.shared.wantedPack()
+	known, knownUsage := n.packs, n.usage
+	n.packs, n.usage = make([]pack, len(tables)), make([]usage, len(tables))
 	for i, table := range tables {
-		n.packs[i] = pack{first: table.First, last: table.Last, fileSize: table.Size}
+		j, found := slices.BinarySearchFunc(known, table.First, func(p pack, first []byte) int { return bytes.Compare(p.First, first) })
+		if found {
+			n.packs[i], n.usage[i] = known[j], knownUsage[j]
+			n.usage[i].short = n.wanted - table.Size
+			n.dropReplaced(i, replaced)
+			continue
+		}
+		n.packs[i].Table = table
 		if _, err := n.survey(ctx, i, false); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return n, nil
+	return nil
+}
+
+func (n *census) dropReplaced(i int, replaced map[uint64]shelf) {
+	p, u := &n.packs[i], &n.usage[i]
+	last, _, _, _ := splitName(p.Last) // the survey has read it
+	dead := func(row uint64) bool { return replaced[row].compare(last) > 0 }
+	p.witnesses = slices.DeleteFunc(p.witnesses, func(v item) bool { return dead(hashOfRow(v.name)) })
+	before, after := 0, 0
+	p.probes = slices.DeleteFunc(p.probes, func(v probe) bool {
+		died := dead(v.row)
+		if before += v.size; !died {
+			after += v.size
+		}
+		return died
+	})
+	if after < before {
+		died := u.live * int64(before-after) / int64(before)
+		u.live, u.dead = u.live-died, u.dead+died
+	}
+}
+
+func hashOfRow(name []byte) uint64 {
+	_, row, _, _ := splitName(name) // a malformed name only spoils an estimate
+	return xxh3.Hash(row)
 }
 
 // packsBetween lists those whose last values have versions from first to last.
@@ -118,23 +171,47 @@ func (n *census) clean(ctx context.Context, from, to int, shared *Shared) error 
 // survey looks up all values of a pack, or a sample, and returns those that are alive.
 func (n *census) survey(ctx context.Context, i int, all bool) ([]item, error) {
 	p := &n.packs[i]
-	items, err := readList(n.db, p.first, p.last)
+	items, err := readList(n.db, p.First, p.Last)
 	if err != nil {
 		return nil, err
 	}
-	u := usage{dead: unlisted(p.fileSize, items), short: n.wanted - p.fileSize}
+	p.memory = memoryFor(items)
+	u := usage{dead: unlisted(p.Size, items), short: n.wanted - p.Size}
 	if !all {
-		items = sample(items, n.probes*int(min(max(p.fileSize, smallPack), FullPack))/FullPack)
+		items = sample(items, n.probesIn(p.Size))
 	}
 	live, err := keepLive(ctx, n.db, n.latest, items, n.keeps)
 	u.live = sizeOf(live)
 	u.dead += sizeOf(items) - u.live
-	n.usage[i], p.live = u, n.fewOf(live)
+	n.usage[i] = u
+	n.remember(p, live)
 	return live, err
 }
 
-// fewOf returns one pack's part of the witnesses.
-func (n *census) fewOf(live []item) []item { return sample(live, witnesses/len(n.packs)+1) }
+func (n *census) probesIn(fileSize int64) int {
+	return n.probes * int(min(max(fileSize, smallPack), FullPack)) / FullPack
+}
+
+// remember takes a pack's probes and witnesses from its live values, or from a sample of them.
+func (n *census) remember(p *pack, live []item) {
+	p.witnesses, p.probes = sample(live, witnesses/len(n.packs)+1), nil
+	if count := n.probesIn(p.Size); len(live) > count {
+		live = sample(live, count)
+	}
+	for _, v := range live {
+		p.probes = append(p.probes, probe{hashOfRow(v.name), v.size})
+	}
+}
+
+func memoryFor(items []item) int {
+	// A name is in the list as it was read, among those that are kept, and in the new pack's index and list.
+	const copiesOfName, perValue = 4, 128
+	names, largest := 0, 0
+	for _, v := range items {
+		names, largest = names+copiesOfName*len(v.name)+perValue, max(largest, v.size)
+	}
+	return names + 2*largest
+}
 
 // keepLive returns the items whose rows still point to them, and those that keeps wants.
 // That is asked after the row, so it knows of the batch that has changed it.
@@ -166,26 +243,41 @@ func sizeOf(items []item) (size int64) {
 	return size
 }
 
-func liveIn(packs []pack) (live []item) {
-	for _, p := range packs {
-		live = append(live, p.live...)
+// witnesses returns a sample of all values that pass for live.
+func (n *census) witnesses() []item {
+	var all []item
+	for _, p := range n.packs {
+		all = append(all, p.witnesses...)
 	}
-	return live
+	return sample(all, witnesses)
 }
 
-// rewrite replaces packs with one of their live values, atomically.
+// memoryToClean is what clean needs for these packs.
+func (n *census) memoryToClean(from, to int) (bytes int) {
+	for _, p := range n.packs[from:to] {
+		bytes += p.memory
+	}
+	return min(bytes, mostMemory)
+}
+
+// rewrite replaces packs with one of their live values, atomically. More than fit in one become several.
 func (n *census) rewrite(ctx context.Context, from, to int, kept []item, class *background.Class) error {
-	end := append(slices.Clone(n.packs[to-1].last), 0)
-	err := n.db.Replace(ctx, n.packs[from].first, end, class, func(batch *disk.Batch) error {
+	start, end := n.packs[from].First, append(slices.Clone(n.packs[to-1].Last), 0)
+	err := n.db.Replace(ctx, start, end, class, func(batch *disk.Batch) error {
 		return n.db.Read(func(r *disk.Reader) error { return writePacks(batch, stored(r, kept)) })
 	})
-	if len(kept) == 0 {
-		n.packs, n.usage = slices.Delete(n.packs, from, to), slices.Delete(n.usage, from, to)
+	if err != nil {
 		return err
 	}
-	merged := pack{kept[0].name, listKey(kept[len(kept)-1].name), 0, n.fewOf(kept)}
-	n.packs = slices.Replace(n.packs, from, to, merged)
-	n.usage = slices.Replace(n.usage, from, to, usage{live: sizeOf(kept), short: n.wanted - sizeOf(kept)})
+	tables, err := n.db.Tables(start, end)
+	packs, usages := make([]pack, len(tables)), make([]usage, len(tables))
+	for i, table := range tables {
+		count := sort.Search(len(kept), func(j int) bool { return bytes.Compare(kept[j].name, table.Last) > 0 })
+		packs[i], usages[i] = pack{Table: table, memory: memoryFor(kept[:count])}, usage{live: sizeOf(kept[:count]), short: n.wanted - table.Size}
+		n.remember(&packs[i], kept[:count])
+		kept = kept[count:]
+	}
+	n.packs, n.usage = slices.Replace(n.packs, from, to, packs...), slices.Replace(n.usage, from, to, usages...)
 	return err
 }
 

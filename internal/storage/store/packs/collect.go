@@ -16,8 +16,10 @@ const (
 	wasteInLive = 3
 	// On a disk that is nearly full, space is worth more copying.
 	crampedWasteInLive = 16
-	// A census is due once the bytes that were added or have died since the last are this part of the waste allowed.
+	// A census is updated once the bytes that were added since are this part of the waste allowed, and taken anew once as many have died unseen.
 	changeInWaste = 8
+	// mostGrown is when it is updated at the latest, so that Latest still has the rows of those bytes.
+	mostGrown = 16 * FullPack
 	// witnesses is how many live values a census remembers, to tell how many have died since.
 	witnesses = 128
 	// lookEvery is how often an idle collector looks whether the disk has become nearly full.
@@ -30,8 +32,10 @@ const (
 // look at its rows, so nothing records which values die. A census instead
 // estimates that from a few values of each pack, which costs the same whatever
 // their size and however they died. Only the packs that it points to are then checked whole.
-// After a flush, a few values of the whole database tell whether it is time for a census.
-// Latest answers for most of those values, and their rows for the others.
+//
+// Most values die because their rows are given new ones, and Latest knows of that. So the census is
+// kept, and updated without a read of the old packs. After a flush, a few values of the whole
+// database tell whether so many have died in other ways that it must be taken anew.
 type Collector struct {
 	db      *disk.DB
 	latest  *Latest
@@ -45,9 +49,10 @@ type Collector struct {
 	collecting sync.Mutex
 	// live and debt are this database's parts of those in shared.
 	live, debt int64
-	// wasteInLive is the limit that the last collection met, or zero before the first.
+	// census is nil if the next has to be taken anew. wasteInLive is the limit that it was taken for.
+	census      *census
 	wasteInLive int64
-	// witnesses were alive then.
+	// witnesses passed for live at its last update.
 	witnesses []item
 	// through is the version above which it left packs out.
 	through wire.Version
@@ -115,7 +120,7 @@ func (c *Collector) Run(ctx context.Context) error {
 		}
 		due, err := c.due(ctx, flushed)
 		if due && err == nil {
-			err = c.Collect(ctx)
+			err = c.collect(ctx)
 		}
 		if err != nil {
 			return err
@@ -133,7 +138,7 @@ func (c *Collector) limit() int64 {
 func (c *Collector) due(ctx context.Context, flushed bool) (bool, error) {
 	c.collecting.Lock()
 	defer c.collecting.Unlock()
-	if c.limit() > c.wasteInLive || c.outdatedBy(0) {
+	if c.census == nil || c.limit() > c.wasteInLive || c.outdatedBy(0) {
 		return true, nil
 	}
 	if !flushed {
@@ -143,33 +148,69 @@ func (c *Collector) due(ctx context.Context, flushed bool) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	died, err := c.died(ctx)
+	return c.outdatedBy(released + died), err
+}
+
+// died estimates the bytes that passed for live at the last update, and are not.
+func (c *Collector) died(ctx context.Context) (int64, error) {
 	alive, err := keepLive(ctx, c.db, c.latest, c.witnesses, c.keeps)
-	return c.outdatedBy(released + sizeOf(c.witnesses) - sizeOf(alive)), err
+	return sizeOf(c.witnesses) - sizeOf(alive), err
 }
 
-// outdatedBy reports whether the last census is of no more use, if so many bytes have died since.
+// tolerance is the bytes by which the census may be wrong.
+func (c *Collector) tolerance() int64 { return c.live / c.limit() / changeInWaste }
+
+// outdatedBy reports whether the census needs an update, if so many bytes have died since the last.
 func (c *Collector) outdatedBy(died int64) bool {
-	return c.grown.Load()+died > c.live/c.limit()/changeInWaste
+	grown := c.grown.Load()
+	return grown+died > c.tolerance() || grown > mostGrown
 }
 
-// Collect takes a census, and rewrites packs until their waste is within the limit.
+// Collect takes a new census, and rewrites packs until their waste is within the limit.
 func (c *Collector) Collect(ctx context.Context) error {
 	c.collecting.Lock()
 	defer c.collecting.Unlock()
-	for {
-		c.grown.Store(0)
-		c.through = c.keptAbove()
-		var n *census
-		if err := c.shared.withMemory(ctx, func() (err error) {
-			n, err = takeCensus(ctx, c.db, c.latest, c.limit(), c.through, c.keeps)
-			return err
-		}); err != nil {
+	c.census = nil
+	return c.collectLocked(ctx)
+}
+
+func (c *Collector) collect(ctx context.Context) error {
+	c.collecting.Lock()
+	defer c.collecting.Unlock()
+	return c.collectLocked(ctx)
+}
+
+func (c *Collector) collectLocked(ctx context.Context) (err error) {
+	for done := false; !done && err == nil; {
+		if err = c.shared.withMemory(ctx, mostMemory, func() error { return c.count(ctx) }); err == nil {
+			done, err = c.act(ctx, c.census)
+		}
+	}
+	if err != nil {
+		c.census = nil
+	}
+	return err
+}
+
+// count updates the census, or takes it anew if it has missed too many deaths. That reads every pack,
+// so it waits while there is more known to collect than it would find: nothing is collected meanwhile.
+func (c *Collector) count(ctx context.Context) error {
+	c.grown.Store(0)
+	c.through = c.keptAbove()
+	if c.census != nil && c.limit() <= c.wasteInLive {
+		if err := c.census.update(ctx, c.through); err != nil {
 			return err
 		}
-		if done, err := c.act(ctx, n); done || err != nil {
+		c.witnesses = c.census.witnesses()
+		live, waste := total(c.census.usage)
+		if unseen, err := c.died(ctx); err != nil || unseen <= max(c.tolerance(), waste-live/c.limit()) {
 			return err
 		}
 	}
+	c.wasteInLive = c.limit()
+	c.census = newCensus(c.db, c.latest, c.wasteInLive, c.keeps)
+	return c.census.update(ctx, c.through)
 }
 
 // act stops early if flushes have outdated the census, whose debt would set too slow a pace.
@@ -182,11 +223,14 @@ func (c *Collector) act(ctx context.Context, n *census) (done bool, err error) {
 		}
 		if from == to {
 			c.enter(live, 0)
-			c.wasteInLive, c.witnesses = limit, sample(liveIn(n.packs), witnesses)
-			return true, nil
+			c.witnesses = n.witnesses()
+			// What has died unseen may have waited for the debt.
+			died, err := c.died(ctx)
+			return died <= c.tolerance(), err
 		}
 		c.enter(live, waste-live/limit)
-		if err := c.shared.withMemory(ctx, func() error { return n.clean(ctx, from, to, c.shared) }); err != nil || c.outdatedBy(0) {
+		clean := func() error { return n.clean(ctx, from, to, c.shared) }
+		if err := c.shared.withMemory(ctx, n.memoryToClean(from, to), clean); err != nil || c.outdatedBy(0) {
 			return false, err
 		}
 	}
@@ -203,5 +247,5 @@ func (c *Collector) leave() {
 	c.collecting.Lock()
 	defer c.collecting.Unlock()
 	c.enter(0, 0)
-	c.wasteInLive = 0
+	c.census = nil
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
 )
 
 const (
@@ -64,6 +66,21 @@ func (l *Latest) isLive(name []byte) (live, known bool) {
 	// A higher shelf is that of a batch which is only now being entered.
 	order := s.compare(rows.shelves[i])
 	return order == 0, order <= 0
+}
+
+// since returns the rows whose shelves are above that one, by the hashes of their keys, and the highest shelf.
+func (l *Latest) since(last shelf) (later map[uint64]shelf, highest shelf) {
+	rows := l.rows.Load()
+	later, highest = map[uint64]shelf{}, last
+	for i, s := range rows.shelves {
+		if s.compare(last) > 0 {
+			later[xxh3.Hash(rows.row(i))] = s
+		}
+		if s.compare(highest) > 0 {
+			highest = s
+		}
+	}
+	return later, highest
 }
 
 // enter takes in a durable batch. gone has the positions of the rows that it left without a large value.

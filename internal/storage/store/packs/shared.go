@@ -42,10 +42,13 @@ func NewShared(scheduler *background.Scheduler, memory *ledger.Ledger) *Shared {
 // small ones. The size stays well below a full pack's, since what no merger can remove would use up the waste that is allowed.
 func (s *Shared) wantedPack() int64 { return min(s.live.Load()/s.mostPacks, FullPack/4) }
 
-// withMemory runs one piece of a collection. That holds the lists of a few packs, or a value in its block and in its new pack.
-func (s *Shared) withMemory(ctx context.Context, work func() error) error {
+// mostMemory is what a piece of a collection may hold: the lists of a few packs, or a value in its block and in its new pack.
+const mostMemory = 2 * wire.MaxValue
+
+// withMemory runs such a piece.
+func (s *Shared) withMemory(ctx context.Context, bytes int, work func() error) error {
 	lease := s.memory.Lease()
-	if err := lease.Await(ctx, 2*wire.MaxValue); err != nil {
+	if err := lease.Await(ctx, bytes); err != nil {
 		return err
 	}
 	defer lease.Release()
