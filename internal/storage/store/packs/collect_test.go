@@ -3,9 +3,12 @@ package packs
 import (
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/catena/internal/base/memory/ledger"
 	"example.com/catena/internal/base/protocol/wire"
@@ -27,18 +30,29 @@ type savesDB struct {
 	t       *testing.T
 	writer  Writer
 	version wire.Version
+	// reads counts those of all files.
+	reads *atomic.Int64
 }
 
 func newSavesDB(t *testing.T) *savesDB {
 	scheduler, sizes := background.NewScheduler(), disk.Sizes{Blocks: 1 << 20, Lookups: 16 << 20, Tables: 64 << 20}
-	shared := disk.NewShared(vfs.NewMem(), sizes, scheduler, scheduler.NewClass(background.Steady(1e12)), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	reads := new(atomic.Int64)
+	counted := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt {
+			reads.Add(1)
+		}
+		return nil
+	}))
+	shared := disk.NewShared(counted, sizes, scheduler, scheduler.NewClass(background.Steady(1e12)), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
 	t.Cleanup(shared.Close)
 	db, err := shared.Open("db", disk.Create, func(err error) { t.Error(err) })
 	must(t, err)
 	t.Cleanup(func() { must(t, db.Close()) })
 	latest := NewLatest(NewShared(scheduler, ledger.New(16<<20)))
-	return &savesDB{Collector: NewCollector(db, latest, Kept{Above: 1 << 62}), t: t, writer: Writer{latest: latest}}
+	return &savesDB{Collector: NewCollector(db, latest, Kept{Above: 1 << 62}), t: t, writer: Writer{latest: latest}, reads: reads}
 }
+
+func rowOf(player int) []byte { return fmt.Appendf(nil, "d%05d", player) }
 
 // save flushes a pack with the saves of every step-th player from first up to end.
 func (s *savesDB) save(first, end, step int) {
@@ -46,7 +60,7 @@ func (s *savesDB) save(first, end, step int) {
 	must(s.t, s.db.Write(func(b *disk.Batch) (err error) {
 		for player := first; player < end; player += step {
 			s.version++
-			row := fmt.Appendf(nil, "d%05d", player)
+			row := rowOf(player)
 			p := s.writer.Add(row, s.version, saveSize, func(*[]byte) []byte { return content })
 			must(s.t, b.Set(row, p.Append(nil)))
 		}
@@ -84,5 +98,68 @@ func TestAJumpOfTheVersionsDoesNotHaveFullPacksCopied(t *testing.T) {
 	}
 	if len(after) >= len(old)+5 {
 		t.Error("nothing has been collected")
+	}
+}
+
+func (s *savesDB) size() (bytes int64) {
+	for _, pack := range s.packs() {
+		bytes += pack.Size
+	}
+	return bytes
+}
+
+// restart leaves the collector as a start does, when Latest knows no row.
+func (s *savesDB) restart() {
+	s.latest.Close()
+	must(s.t, s.Collect(s.t.Context()))
+}
+
+// loadedSavesDB has so many packs of 50 saves.
+func loadedSavesDB(t *testing.T, packs int) (_ *savesDB, players int) {
+	const inPack = 50
+	s := newSavesDB(t)
+	for i := range packs {
+		s.save(i*inPack, (i+1)*inPack, 1)
+	}
+	s.restart()
+	return s, packs * inPack
+}
+
+func TestAnUpdateOfTheCensusReadsOnlyTheNewPacks(t *testing.T) {
+	// The reads are counted in a bubble, where Pebble's own have ended before.
+	synctest.Test(t, func(t *testing.T) {
+		s, players := loadedSavesDB(t, 40)
+		s.save(0, players/5, 1)
+		synctest.Wait()
+		before := s.reads.Load()
+		must(t, s.census.update(t.Context(), s.keptAbove()))
+		if reads := s.reads.Load() - before; reads >= 20 {
+			t.Errorf("it took %d reads", reads)
+		}
+		for i, u := range s.census.usage {
+			if replaced := i < 8; replaced != (u.live == 0) || !replaced && u.dead > 0 {
+				t.Errorf("pack %d counts as having %d live bytes and %d dead ones", i, u.live, u.dead)
+			}
+		}
+	})
+}
+
+func TestSavesThatDieUnseenAreCollected(t *testing.T) {
+	for name, kill := range map[string]func(s *savesDB, end int){
+		"by a deleted range": func(s *savesDB, end int) {
+			must(t, s.db.Write(func(b *disk.Batch) error { return b.DeleteRange(rowOf(0), rowOf(end)) }))
+		},
+		"by saves that Latest has forgotten": func(s *savesDB, end int) {
+			s.save(0, end, 1)
+			s.latest.Close()
+		},
+	} {
+		s, players := loadedSavesDB(t, 20)
+		kill(s, players*3/4)
+		before := s.size()
+		must(t, s.collect(t.Context()))
+		if freed := before - s.size(); freed < int64(players)*saveSize/4 {
+			t.Errorf("%s: %d of %d bytes are freed", name, freed, before)
+		}
 	}
 }
