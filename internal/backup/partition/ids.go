@@ -167,7 +167,7 @@ func (r *rewoundIDs) plan(partition []byte, window time.Duration, now int64, aft
 
 // planMissing is for a copy under the partition's own name. It makes steps for the IDs of the time that are not
 // present, and joins the other rows with those that are. It reports whether any ID is among them.
-func (r *rewoundIDs) planMissing(partition []byte, expired txn.Write, window time.Duration, eachPresent func(visit func(*record.Row)) error) (hasIDs bool, _ error) {
+func (r *rewoundIDs) planMissing(expired txn.Write, window time.Duration, eachPresent func(visit func(*record.Row)) error) (hasIDs bool, _ error) {
 	missing := map[string]wire.Value{}
 	r.contradicted = map[string]bool{}
 	err := r.then.eachStep(func(step *record.LockStep, _ int) error {
@@ -181,14 +181,8 @@ func (r *rewoundIDs) planMissing(partition []byte, expired txn.Write, window tim
 	if row := record.JoinIDs(&expired.Value, new(missing[string(expired.Key)])); row.Kind != wire.Missing {
 		missing[string(expired.Key)] = row
 	}
-	fences := map[string]wire.Value{}
 	if err == nil {
 		err = eachPresent(func(present *record.Row) {
-			if record.IsRemnant(&present.Value) {
-				fences[string(present.Name)] = record.RemnantValue(record.RemnantIn(&present.Value))
-			} else if record.TraceIn(&present.Value) != (ids.Trace{}) {
-				fences[string(present.Name)] = wire.Value{Bytes: bytes.Clone(present.Value.Bytes)}
-			}
 			if row, copied := missing[string(present.Name)]; copied {
 				joined := record.JoinIDs(&row, &present.Value)
 				if missing[string(present.Name)] = joined; record.Contradicts(&row, &present.Value) {
@@ -197,7 +191,6 @@ func (r *rewoundIDs) planMissing(partition []byte, expired txn.Write, window tim
 			}
 		})
 	}
-	endOvertaken(partition, missing, fences)
 	// The fence that each ID leaves turns away all calls so far, for good. The remnant of its earlier use must not replace that.
 	for _, remnants := range []bool{false, true} {
 		for name, row := range missing {
@@ -208,23 +201,6 @@ func (r *rewoundIDs) planMissing(partition []byte, expired txn.Write, window tim
 		}
 	}
 	return hasIDs, err
-}
-
-// endOvertaken replaces an outcome with its remnant if a trace shows a later use of the name, which the partition has lost.
-// The fence that goes with the outcome would lift that trace. fences has the present remnants and traces.
-func endOvertaken(partition []byte, missing, fences map[string]wire.Value) {
-	for name, row := range missing {
-		if row.Deadline == 0 || !record.IsApplied(row.Bytes) && record.StampIn(row.Bytes) == (ids.Stamp{}) {
-			continue
-		}
-		remnantName := string(record.RemnantName([]byte(name)))
-		remnant := record.RemnantIn(new(missing[remnantName])).Join(record.RemnantIn(new(fences[remnantName])))
-		later := record.TraceIn(new(fences[string(record.HomeTraceName(partition, []byte(name)))])).Began
-		if later >= max(ids.Millis(row.Deadline), remnant.From) {
-			missing[remnantName] = record.RemnantValue(remnant.Join(record.StampIn(row.Bytes).RemnantAtEnd(later, later)))
-			delete(missing, name)
-		}
-	}
 }
 
 // planMarkers leaves out those that have ended, or are over a window ahead, both by the source's time and by the command's.

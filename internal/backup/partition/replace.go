@@ -113,7 +113,7 @@ func (r *replacement) planCopiedIDs(ctx context.Context) (err error) {
 	if edge := r.sourceEdge(); edge > ids.Millis(wire.MinDeadline) {
 		expired = record.MarkerBefore(r.name, edge, r.Settings.IDWindow)
 	}
-	r.bringsIDs, err = r.ids.planMissing(r.name, expired, r.Settings.IDWindow, func(visit func(*record.Row)) error {
+	r.bringsIDs, err = r.ids.planMissing(expired, r.Settings.IDWindow, func(visit func(*record.Row)) error {
 		return r.scan(ctx, engine.Selection{OnlyNamed: true, Remnants: true, Traces: true}, func(row *record.Row, _ []byte) error { visit(row); return nil })
 	})
 	// Clients may have acted on either outcome, so only the operator can settle these.

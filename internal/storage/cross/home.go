@@ -9,7 +9,7 @@ import (
 // crossing is a call over several partitions at its home.
 type crossing struct {
 	label    Label
-	fenced   int64
+	past     Past
 	attempts []attempt
 	// heldSince is when the oldest voucher was counted, if any is.
 	heldSince time.Duration
@@ -64,14 +64,14 @@ type announcement struct {
 func (t *Turn) Crosses() bool { return t.crossing != nil }
 
 // Begin sends each guest its part of a call.
-func (h *Head) Begin(t *Turn, call *Whole, fenced int64) {
+func (h *Head) Begin(t *Turn, call *Whole, past Past) {
 	guests := call.Partitions[1:]
 	if t.spare == nil {
 		t.spare = new(crossing)
 	}
 	c := t.spare
 	c.label, c.patience, t.crossing = appendLabel(c.fewBytes[:0], call.Request, call.Partitions), h.patience(), c
-	c.fenced, c.attempts = fenced, append(c.oneAttempt[:0], make([]attempt, len(guests))...)
+	c.past, c.attempts = past, append(c.oneAttempt[:0], make([]attempt, len(guests))...)
 	room := c.label[len(c.label):]
 	h.leaveLine(t)
 	for i := range guests {
@@ -96,7 +96,7 @@ func (h *Head) solicit(a *attempt) {
 	c := a.turn.crossing
 	h.send(&Message{
 		Verb: Prepare, To: a.partition, From: c.label.Home(), Name: a.name, Age: a.turn.Age, Share: a.share, Label: c.label, Body: a.request,
-		Unheld: a.turn.Rechecks(), ReplySize: a.room, Fenced: c.fenced,
+		Unheld: a.turn.Rechecks(), ReplySize: a.room, Past: c.past,
 	}, &a.repeater)
 }
 

@@ -19,9 +19,17 @@ const (
 	Commit
 	Abort
 	Done
-	// fencedPrepare is how a Prepare with Fenced is encoded.
-	fencedPrepare
+	// erasedPrepare is how a Prepare with a Past.Erased is encoded.
+	erasedPrepare
 )
+
+// Past is what a home tells its guests of the earlier uses of a call's name. The store has the rule for their traces.
+type Past struct {
+	// Erased needs level 2. The traces of the calls that began before it no longer count.
+	Erased int64
+	// JustEnded says that a use has ended in the minute before the call began. Release 0.7.0 ignores it.
+	JustEnded bool
+}
 
 // Message goes from one partition to another, whichever heads have them. It may be lost, late or doubled.
 type Message struct {
@@ -45,8 +53,8 @@ type Message struct {
 	Age   Age
 	Share int
 	Label Label
-	// Fenced is for a Prepare too, and needs level 2. The home knows what became of the calls with this name that began before it.
-	Fenced int64
+	// Past is for a Prepare too.
+	Past Past
 	// ReplySize needs level 2. In a Prepare it is the longest reply that the vote may have, or zero for any.
 	// In a Vote it is the length of a reply that is left out for that. See replies.go.
 	ReplySize int
@@ -59,7 +67,8 @@ type Message struct {
 
 // These share the first byte with the verb.
 const (
-	urgentBit    = 0x80
+	urgentBit    = 0x80 // of a Vote
+	justEndedBit = 0x80 // of a Prepare
 	repeatedBit  = 0x40
 	unheldBit    = 0x20
 	forwardedBit = 0x10
@@ -69,9 +78,9 @@ const (
 
 // VerbOf returns that of an encoded message, or zero if it has none that is known.
 func VerbOf(message []byte) Verb {
-	if len(message) == 0 || Verb(message[0]&verbBits) > fencedPrepare {
+	if len(message) == 0 || Verb(message[0]&verbBits) > erasedPrepare {
 		return 0
-	} else if Verb(message[0]&verbBits) == fencedPrepare {
+	} else if Verb(message[0]&verbBits) == erasedPrepare {
 		return Prepare
 	}
 	return Verb(message[0] & verbBits)
@@ -80,11 +89,14 @@ func VerbOf(message []byte) Verb {
 // Append encodes m.
 func (m *Message) Append(b []byte) []byte {
 	first := byte(m.Verb)
-	if m.Fenced != 0 {
-		first = byte(fencedPrepare)
+	if m.Past.Erased != 0 {
+		first = byte(erasedPrepare)
 	}
 	if m.Urgent {
 		first |= urgentBit
+	}
+	if m.Past.JustEnded {
+		first |= justEndedBit
 	}
 	if m.Repeated {
 		first |= repeatedBit
@@ -106,8 +118,8 @@ func (m *Message) Append(b []byte) []byte {
 	} else if m.Verb == Vote {
 		b = wire.AppendBytes(b, m.Leaders)
 	}
-	if m.Fenced != 0 {
-		b = appendVarint(b, m.Fenced)
+	if m.Past.Erased != 0 {
+		b = appendVarint(b, m.Past.Erased)
 	}
 	return append(b, m.Body...)
 }
@@ -120,16 +132,17 @@ func (m *Message) Decode(b []byte) error {
 		size = int(min(d.Uvarint(), wire.MaxMessage))
 	}
 	*m = Message{
-		Verb: VerbOf(b), Urgent: first&urgentBit != 0, Repeated: first&repeatedBit != 0, Unheld: first&unheldBit != 0, Forwarded: first&forwardedBit != 0,
+		Verb: VerbOf(b), Urgent: VerbOf(b) != Prepare && first&urgentBit != 0, Repeated: first&repeatedBit != 0, Unheld: first&unheldBit != 0, Forwarded: first&forwardedBit != 0,
 		ReplySize: size, Time: d.Varint(), To: DecodePartition(&d), From: DecodePartition(&d), Name: decodeName(&d), Voucher: wire.Version(d.Uvarint()),
 	}
 	if m.Verb == Prepare {
 		m.Age, m.Share, m.Label = Age(d.Varint()), int(min(d.Uvarint(), wire.MaxMessage)), DecodeLabel(&d)
+		m.Past.JustEnded = first&justEndedBit != 0
 	} else if m.Verb == Vote {
 		m.Leaders = d.Bytes()
 	}
-	if Verb(first&verbBits) == fencedPrepare {
-		m.Fenced = d.Varint()
+	if Verb(first&verbBits) == erasedPrepare {
+		m.Past.Erased = d.Varint()
 	}
 	m.Body = d.Rest()
 	if m.Verb == Chore || m.Verb == Prepare && len(m.Body) == 0 || m.Verb == Commit && !wellFormed(m.Body) {

@@ -50,8 +50,8 @@ func (v *view) wantMarker(r *request) {
 // hasMarker is for a request whose ID has no applied outcome. A refusal counts unless the commit may have applied in the source.
 func (x *callExecution) hasMarker(r *request, refused bool) (bool, error) {
 	for _, name := range r.markerNames(&x.overlay.Meta) {
-		var row wire.Value
-		if err := x.view.get(new(x.view.partition.Key(record.SpaceNamed, name)), true, &row); err != nil {
+		row, err := x.view.namedRow(name)
+		if err != nil {
 			return false, err
 		}
 		if kind, _ := record.MarkerParts(&row); ids.TimeOf(r.Expiring[:]) < record.CopiedIn(&row) && (!refused || kind == record.MayHaveApplied) {
@@ -78,7 +78,6 @@ func (r *request) mayBeUndone(m *record.Meta, verdict []byte) bool {
 
 // hasTombstone is for a request whose commit mayBeUndone.
 func (x *callExecution) hasTombstone(r *request) (bool, error) {
-	var row wire.Value
-	err := x.view.get(new(x.view.partition.Key(record.SpaceNamed, record.TombstoneName(r.Partition, r.Expiring[:]))), true, &row)
+	row, err := x.view.namedRow(record.TombstoneName(r.Partition, r.Expiring[:]))
 	return record.IsTombstone(&row), err
 }

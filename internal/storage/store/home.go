@@ -72,7 +72,7 @@ func (x *callExecution) askGuests(r *request, t *cross.Turn) error {
 	if err := x.awaitHolds(r); err != nil {
 		return err
 	}
-	x.head.Begin(t, &x.whole, int64(r.remnant.From))
+	x.head.Begin(t, &x.whole, cross.Past{Erased: int64(r.remnant.Erased), JustEnded: new(r.asCall()).FollowsEnd(r.remnant.Fence)})
 	return errWaits
 }
 

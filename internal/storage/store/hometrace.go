@@ -23,8 +23,7 @@ const Unsure = "a forced recovery may have lost this ID's outcome, and too few p
 const HasMarker = "this ID had an outcome, or had expired, before its partition was recovered, copied or imported, and never runs again"
 
 func (x *callExecution) traceAt(name []byte) (ids.Trace, error) {
-	var row wire.Value
-	err := x.view.get(new(x.view.partition.Key(record.SpaceNamed, name)), true, &row)
+	row, err := x.view.namedRow(name)
 	return record.TraceIn(&row), err
 }
 

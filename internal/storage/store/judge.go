@@ -74,7 +74,7 @@ func (x *callExecution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict 
 	switch {
 	case c.Named:
 		if err = x.expireID(r); err == nil {
-			err = x.view.get(new(x.view.partition.Key(record.SpaceNamed, r.Name)), true, &row)
+			row, err = x.view.namedRow(r.Name)
 		}
 		// The end of a row can move the shard's times.
 		s.Time, s.Earliest = x.shardTime(), max(s.Earliest, x.overlay.Meta.Earliest)
@@ -89,7 +89,7 @@ func (x *callExecution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict 
 		s.Outcome, err = x.outcomeOf(r, &row)
 	}
 	if err == nil && c.Named && (!s.Recorded || c.BeginsAfter(s.Outcome.End) || s.Outcome.Stamp.Fence.Gone != 0) {
-		r.remnant, err = x.remnantOf(r)
+		err = x.readRemnant(r)
 		s.Remnant = r.remnant
 	}
 	if err == nil && c.Named && (!s.Recorded || s.Outcome.Refused) && c.ReliesOnGuests() {

@@ -7,7 +7,7 @@ import (
 
 	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
-	"example.com/catena/internal/check/knownbug"
+	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
@@ -61,7 +61,7 @@ func TestTheCopyOfAnOlderHomeLiftsNoTraceOfALaterUse(t *testing.T) {
 	step := copier.write(1)
 	step.IDs = first
 	b.home.answers(nil, step, copier.open())
-	knownbug.Shows(t, "the copy of a home from before a name's later use lets that use pay its guest again", b.paysAgain())
+	check(t, b.paysAgain())
 }
 
 func TestAThawAtLevel2LiftsNoTraceOfALaterUse(t *testing.T) {
@@ -80,5 +80,129 @@ func TestAThawAtLevel2LiftsNoTraceOfALaterUse(t *testing.T) {
 	b.wait(time.Second)
 	older.clock, b.home = b.home.clock, older
 	b.home.commitRecords(&record.Switch{Kind: record.Thaw, After: 1})
-	knownbug.Shows(t, "below level 3, an end that was put off lets a name's lost use pay its guest again", b.paysAgain())
+	check(t, b.paysAgain())
+}
+
+// forgets erases the ID that send uses.
+func (b *branches) forgets() {
+	t := b.home.t
+	t.Helper()
+	check(t, record.EachRow(encodeCapture(t, b.home.Capture()), func(row *record.Row) {
+		if row.Kind == record.NamedIDRow && string(row.Name) == "order" {
+			b.home.answersWith(wire.Applied, "the erasure", &wire.Request{Kind: wire.KindForgetID, Partition: row.Partition, Name: row.Name, Verdict: &row.Value})
+		}
+	}))
+}
+
+// usesAlone commits under that ID with no guest.
+func (b *branches) usesAlone(keep time.Duration) {
+	b.home.t.Helper()
+	r := commitAt(b.home.clock.Wall, 1, add("orders", 1))
+	r.Name, r.Keep, r.Began = []byte("order"), keep.Milliseconds(), b.home.clock.Wall.UnixMilli()
+	b.home.answersWith(wire.Applied, "a use without guests", r)
+}
+
+func (b *branches) sweepAfter(d time.Duration) {
+	b.wait(d)
+	b.home.sweepAll()
+}
+
+func atBothLevels(t *testing.T, run func(t *testing.T, b *branches)) {
+	for _, level := range []release.Level{release.Level2, release.Level3} {
+		t.Run(fmt.Sprint("level ", level), func(t *testing.T) {
+			b := newBranches(t)
+			b.home.clock.Level, b.guest.clock.Level = level, level
+			run(t, b)
+		})
+	}
+}
+
+func TestANamePaysItsGuestAgainAsSoonAsItHasEnded(t *testing.T) {
+	atBothLevels(t, func(t *testing.T, b *branches) {
+		for range 3 {
+			b.pays(wire.Applied, "a use", 2*time.Second)
+			b.sweepAfter(2*time.Second + time.Millisecond)
+		}
+	})
+}
+
+func TestTheEndOfAnotherUseLiftsNoTrace(t *testing.T) {
+	for _, keep := range []time.Duration{0, time.Hour} {
+		atBothLevels(t, func(t *testing.T, b *branches) {
+			b.pays(wire.Applied, "the first delivery", keep)
+			b.loseHome(t)
+			b.usesAlone(time.Second)
+			b.sweepAfter(2 * time.Second)
+			b.pays(wire.TooOld, "a delivery just after the other use", keep)
+			check(t, b.paysAgain())
+		})
+	}
+}
+
+func TestAnErasureOutlastsLaterUsesAndTheFenceOfARestore(t *testing.T) {
+	atBothLevels(t, func(t *testing.T, b *branches) {
+		b.pays(wire.Applied, "the first use", 0)
+		b.forgets()
+		b.sweepAfter(2 * time.Minute)
+		b.usesAlone(time.Second)
+		restorer := &locker{b.home.replica, record.Lock{Owner: 1}}
+		b.home.answers(nil, restorer.take())
+		step := restorer.write(1)
+		step.IDs = []txn.Write{{Key: []byte("order")}}
+		b.home.answers(nil, step, restorer.open())
+		b.sweepAfter(2 * time.Hour)
+		b.home = b.home.exported(t)
+		b.home.flush()
+		b.home.reopen()
+		b.pays(wire.Applied, "the next use", 0)
+	})
+}
+
+func TestErasingAnEarlierUseLiftsNoTraceOfALaterOne(t *testing.T) {
+	atBothLevels(t, func(t *testing.T, b *branches) {
+		b.pays(wire.Applied, "the first use", 0)
+		older := b.home.exported(t)
+		b.forgets()
+		b.sweepAfter(2 * time.Minute)
+		b.pays(wire.Applied, "the second use", 0)
+		older.clock, b.home = b.home.clock, older
+		b.wait(time.Second)
+		b.forgets()
+		check(t, b.paysAgain())
+	})
+}
+
+func TestANameThatRelease07HasFreedStaysFree(t *testing.T) {
+	atBothLevels(t, func(t *testing.T, b *branches) {
+		b.pays(wire.Applied, "the first use", 0)
+		b.sweepAfter(time.Second)
+		// A remnant whose Erased is its From has the bytes that every remnant for good has in that release.
+		now, partition := record.ClockAt(b.home.clock.Wall), commitAt(startClock.Wall, 1).Partition
+		old := record.RemnantValue(ids.Remnant{Fence: ids.Fence{Gone: now, From: now}, Until: ids.Never, Erased: now})
+		b.home.commitRecords(&record.NamedID{Partition: partition, Name: record.RemnantName([]byte("order")), Verdict: old}, &record.NamedID{Partition: partition, Name: []byte("order")})
+		b.sweepAfter(time.Hour)
+		b.home = b.home.exported(t)
+		b.usesAlone(time.Second)
+		b.sweepAfter(time.Hour)
+		b.pays(wire.Applied, "the next use", 0)
+		b.loseHome(t)
+		b.home.commitRecords(&record.NamedID{Partition: partition, Name: record.RemnantName([]byte("order")), Verdict: old})
+		check(t, b.paysAgain())
+	})
+}
+
+func TestTheEndOfAnUndatedUseFreesItsGuestsAndNoLaterOnes(t *testing.T) {
+	atBothLevels(t, func(t *testing.T, b *branches) {
+		b.undated = true
+		b.pays(wire.Applied, "the first use", time.Minute)
+		b.undated = false
+		older := b.home.exported(t)
+		older.commitRecords(&record.Switch{Kind: record.Freeze})
+		b.sweepAfter(time.Minute + time.Millisecond)
+		b.pays(wire.Applied, "the second use", 0)
+		b.wait(time.Second)
+		older.clock, b.home = b.home.clock, older
+		b.home.commitRecords(&record.Switch{Kind: record.Thaw, After: 1})
+		check(t, b.paysAgain())
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 )
 
@@ -101,7 +102,7 @@ func (x *recordExecution) logPrelude(s *record.LockStep) *record.LockStep {
 	for i, id := range s.IDs {
 		// One fence is enough to have the shard look for tombstones: see mayBeUndone.
 		if i == 0 || !record.IsTombstone(&id.Value) {
-			x.fenceID(s.Partition, id.Key, 0, true)
+			x.log(record.RemnantRow(s.Partition, id.Key, ids.Remnant{Fence: x.fenceAll(0).Fence, Until: ids.Never}))
 		}
 	}
 	switch {

@@ -131,8 +131,8 @@ func (f *fetch) readAgain(row *fetchedRow) {
 
 func (v *view) wantID(r *request) {
 	space, id := r.id()
-	if m := &v.shard.overlay.Meta; space == record.SpaceNamed && (!r.Kind.EditsID() || r.Kind == wire.KindAdoptID && r.Verdict.Deadline != 0) {
-		for _, name := range r.remnantNames(m) {
+	if space == record.SpaceNamed && (r.Kind != wire.KindAdoptID || r.Verdict.Deadline != 0) {
+		for _, name := range v.remnantNames(r) {
 			v.want(space, name, true)
 		}
 		if call := r.asCall(); call.ReliesOnGuests() {

@@ -9,42 +9,51 @@ import (
 	"example.com/catena/internal/storage/store/record"
 )
 
-// remnantNames returns the rows that may have a remnant for the request's name.
-func (r *request) remnantNames(m *record.Meta) [][]byte {
+// remnantNames returns the rows that may have a remnant for the request's name. It has the last only once the first is in memory.
+func (v *view) remnantNames(r *request) [][]byte {
+	names, m := [][]byte{record.RemnantName(r.Name)}, &v.shard.overlay.Meta
 	if m.Earliest != 0 && min(r.beganFrom(m.Time), m.Time-ids.RemnantLife) < m.Earliest {
-		return [][]byte{record.RemnantName(r.Name), record.Level1RemnantName(r.Partition, r.Name), record.RemnantName(nil)}
+		names = append(names, record.Level1RemnantName(r.Partition, r.Name), record.RemnantName(nil))
 	}
-	return [][]byte{record.RemnantName(r.Name)}
+	if row, err := v.namedRow(names[0]); err == nil && row.Bytes != nil && row.Deadline == 0 {
+		names = append(names, record.ErasureName(r.Name))
+	}
+	return names
 }
 
-func (x *callExecution) remnantOf(r *request) (m ids.Remnant, _ error) {
-	for _, name := range r.remnantNames(&x.overlay.Meta) {
-		var row wire.Value
-		if err := x.view.get(new(x.view.partition.Key(record.SpaceNamed, name)), true, &row); err != nil {
-			return m, err
+func (v *view) namedRow(name []byte) (row wire.Value, err error) {
+	err = v.get(new(v.partition.Key(record.SpaceNamed, name)), true, &row)
+	return row, err
+}
+
+// readRemnant leaves the name's in r.
+func (x *callExecution) readRemnant(r *request) error {
+	r.remnant = ids.Remnant{}
+	for _, name := range x.view.remnantNames(r) {
+		row, err := x.view.namedRow(name)
+		if err != nil {
+			return err
 		}
-		m = m.Join(record.RemnantIn(&row))
+		r.remnant = r.remnant.Join(record.RemnantIn(&row))
 	}
-	return m, nil
+	return nil
 }
 
-// fenceID must go with every erasure of a named ID's row. It reads no row, and deletes none.
+// fenceAll returns the remnant that must go with every erasure of a named ID's row.
 //
 // listed is a time of the shard at which the ID had its outcome, or zero for the present. With one,
 // any number of entries leave the shard's time as it is, which each must otherwise raise by a millisecond.
-func (x *execution) fenceID(partition, name []byte, listed ids.Millis, forGood bool) {
+func (x *execution) fenceAll(listed ids.Millis) ids.Remnant {
 	passed := min(cmp.Or(listed, ids.Never), max(x.header.Time, ids.Millis(wire.MinDeadline))) + 1
 	x.leaveBehind(max(passed, x.shardTime()) + ids.MostAhead)
-	m := ids.Erasure(x.overlay.Meta.Earliest)
-	if forGood {
-		m.Until = ids.Never
-	}
-	x.log(&record.NamedID{Partition: partition, Name: record.RemnantName(name), Verdict: record.RemnantValue(m)})
+	return ids.Erasure(x.overlay.Meta.Earliest)
 }
 
 func (x *callExecution) addRemnant(r *request, m ids.Remnant) {
 	if m = m.Join(r.remnant); m != r.remnant {
-		x.log(&record.NamedID{Partition: r.Partition, Name: record.RemnantName(r.Name), Verdict: record.RemnantValue(m)})
+		if x.log(record.RemnantRow(r.Partition, r.Name, m)); m.Erased != 0 {
+			x.log(record.ErasureRow(r.Partition, r.Name, m.Erased))
+		}
 	}
 }
 

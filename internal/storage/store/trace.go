@@ -16,8 +16,8 @@ import (
 
 // A forced recovery can lose a commit's ID with its home's part, while the guests keep theirs. Such a commit must not run again.
 //
-// So each guest keeps a trace of the ID among its own. A home asks for a part only if it has no outcome for the ID, and tells
-// which calls the name's remnant covers. If the trace is of any other call, the home has lost it. No shard need know of the recovery.
+// So each guest keeps a trace of the ID among its own. A home asks for a part only if it has no outcome for the ID.
+// So it has lost the use of any trace that has not ended, unless it tells of an erasure. No shard need know of the recovery.
 // A call with other guests, or none, is stopped by the home once the traces have come there: see loss.go.
 
 var splitByLoss = declined((&wire.Outcome{
@@ -71,7 +71,9 @@ func (x *callExecution) checkTrace(r *request, m *cross.Message) error {
 	if err != nil {
 		return err
 	}
-	if bytes.HasPrefix(verdict, record.TraceVerdict) && (len(trace.Name) == 0 || record.TraceIn(&wire.Value{Bytes: verdict}).Bars(new(r.asCall()), ids.Millis(m.Fenced))) {
+	call := r.asCall()
+	past := call.PastTold(ids.Millis(m.Past.Erased), m.Past.JustEnded, ids.Millis(m.Time))
+	if bytes.HasPrefix(verdict, record.TraceVerdict) && (!call.Named || record.TraceIn(&wire.Value{Bytes: verdict}).Bars(&call, past)) {
 		return splitByLoss
 	}
 	// A lost home's Commit may still be on its way to a hold, which has no trace until then.

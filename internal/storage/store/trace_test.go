@@ -14,6 +14,8 @@ type branches struct {
 	home, guest *office
 	// ahead is how far the clock of the caller is.
 	ahead time.Duration
+	// undated says that the caller does not tell when it began.
+	undated bool
 }
 
 func newBranches(t *testing.T) *branches { return &branches{home: newOffice(t), guest: newOffice(t)} }
@@ -42,6 +44,7 @@ func (b *branches) start(keep time.Duration) {
 	r := commitAt(startClock.Wall, 1, add("orders", 1), in("guest", credit("gold", 100)))
 	if r.Spans = true; keep != unnamed {
 		r.Name, r.Keep, r.Began = []byte("order"), keep.Milliseconds(), o.clock.Wall.Add(b.ahead).UnixMilli()
+		r.Undated = b.undated
 	}
 	o.tags++
 	o.work([]Call{{Tag: o.tags, Arrived: o.clock.Mono, Deadline: o.clock.Mono + time.Hour, Request: r.Append(nil)}}, nil)

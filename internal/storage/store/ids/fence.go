@@ -14,8 +14,6 @@ type Fence struct {
 	// Gone is when the last use went. A call that began earlier is a repeat.
 	Gone Millis
 	// From is when a call must have begun to pass. One that began between the two may be a repeat from a clock that is ahead.
-	// The home knows what became of every use whose call began earlier. So it is before Gone where an end was put off, since
-	// older rows may have come back in that time, and a later use may have been lost.
 	From Millis
 }
 
@@ -27,11 +25,14 @@ type Remnant struct {
 	Fence
 	// Until is the row's deadline, or Never. Once the row goes, the shard's earliest call stands for it.
 	Until Millis
+	// Erased is past the beginning of the last use whose traces must no longer count, although they have not ended. It is zero
+	// unless the remnant is for good. It comes only from that use's own outcome, so it says nothing of a later use that is lost.
+	Erased Millis
 }
 
 // Erasure returns the remnant of an ID that was erased when no call could have begun at from.
 func Erasure(from Millis) Remnant {
-	return Remnant{Fence{from - MostAhead - 1, from}, from + RemnantLife}
+	return Remnant{Fence: Fence{from - MostAhead - 1, from}, Until: from + RemnantLife}
 }
 
 // IsErasure reports whether m has the fence of one.
@@ -39,7 +40,15 @@ func (m Remnant) IsErasure() bool { return m.Fence == Erasure(m.From).Fence }
 
 // Join returns the remnant that turns away the calls of both.
 func (m Remnant) Join(other Remnant) Remnant {
-	return Remnant{Fence{max(m.Gone, other.Gone), max(m.From, other.From)}, max(m.Until, other.Until)}
+	return Remnant{Fence{max(m.Gone, other.Gone), max(m.From, other.From)}, max(m.Until, other.Until), max(m.Erased, other.Erased)}
+}
+
+// WithoutFence returns what an erasure keeps. Its fence replaces the present one, which may have an end that is yet to come.
+func (m Remnant) WithoutFence() Remnant {
+	if m.Erased == 0 {
+		return Remnant{}
+	}
+	return Remnant{Until: Never, Erased: m.Erased}
 }
 
 // Stamp is what the outcome of a named ID says about this use of the name. The zero value
@@ -55,12 +64,42 @@ type Stamp struct {
 	SureFrom Millis
 }
 
-// RemnantAtEnd returns what the use leaves when it ends, which was due at a time. An attempt that does not tell its age could always run, so then that is for good.
-func (s Stamp) RemnantAtEnd(due, end Millis) Remnant {
-	if s.NeedsRemnantForGood() {
-		return Remnant{Fence{end, due}, Never}
+// RemnantAtEnd returns what the use leaves when it ends. An attempt that does not tell its age could always run, so then that is for good.
+//
+// The traces of such a call have no end, so this erases them. They have the time of the Prepare, which is not past Made. In a shard
+// that is unsure they stay, since an earlier use that it has lost could not be told from this one.
+func (s Stamp) RemnantAtEnd(end Millis, traced bool, unsure Millis) Remnant {
+	switch {
+	case !s.Dated && traced && (unsure == 0 || s.Made < unsure):
+		return Remnant{Fence{end, max(end, s.Made+1)}, Never, s.latestBeginning(0, end)}
+	case s.NeedsRemnantForGood():
+		return Remnant{Fence: Fence{end, end}, Until: Never}
 	}
-	return Remnant{Fence{end, due}, end + max(s.Keep, RemnantLife)}
+	return Remnant{Fence: Fence{end, end}, Until: end + max(s.Keep, RemnantLife)}
+}
+
+// RemnantAtErasure returns what the use leaves when an operator erases it, at a time, behind the fence of an Erasure.
+// Its ID may have had an end, and have been past that.
+func (s Stamp) RemnantAtErasure(m Remnant, traced bool, end, now Millis) Remnant {
+	if traced || s.NeedsRemnantForGood() {
+		m.Until = Never
+	}
+	// After a use that left traces without an end, erasing any later one frees the name.
+	if traced || s.AfterUndated {
+		m.Erased = min(s.latestBeginning(MostAhead, m.From), m.From)
+	}
+	if end != 0 && end <= now {
+		m.Erased = min(m.Erased, end)
+	}
+	return m
+}
+
+// latestBeginning returns a time past that in the use's traces. An outcome without a stamp has only the time at which it went.
+func (s Stamp) latestBeginning(ahead, went Millis) Millis {
+	if s.Made == 0 {
+		return went
+	}
+	return s.Made + ahead + 1
 }
 
 // NeedsRemnantForGood reports whether a call with this name may have attempts that do not tell their age.

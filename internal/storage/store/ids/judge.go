@@ -43,17 +43,6 @@ type State struct {
 	Trace Trace
 }
 
-// Trace is what a guest keeps of a named ID whose commit has changed it. The zero value is none.
-type Trace struct {
-	// Began is when the call began, and End a time by which the ID ends, or zero for never.
-	Began, End Millis
-}
-
-// Bars reports whether the traced use may be that of the call, and is unknown to a home whose remnant passes the calls from a time on.
-func (t Trace) Bars(c *Call, from Millis) bool {
-	return t.Began != 0 && t.Began >= from && (t.End == 0 || !c.Dated || c.Began < t.End)
-}
-
 // Outcome is what matters of the one that an ID has.
 type Outcome struct {
 	Stamp Stamp
@@ -128,15 +117,14 @@ func Judge(c *Call, s *State) Ruling {
 	case !c.ReliesOnGuests():
 	case s.Unchecked != 0 && (c.Named || c.Began <= s.Unchecked+MostAhead):
 		return Ruling{Answer: Wait}
-	case s.Trace.Bars(c, s.Remnant.From):
-		// This comes before the remnant, since a resolve would raise that past the trace.
+	case s.Trace.Bars(c, s.Remnant.Past()):
 		return Ruling{Answer: MayBeLost}
 	case c.Kind != wire.KindResolve && c.Began != 0 && c.Began < s.Unsure:
 		return Ruling{Answer: Unsure}
 	}
 	switch ruling := judgeBeginning(c, s); {
 	case ruling.Remnant != Remnant{} && s.Remnant.From < s.CancelsFrom():
-		// The remnant would tell the guests that the home knows of every earlier use.
+		// A head of release 0.7.0 would take the remnant to say that the home knows of every earlier use.
 		return Ruling{Answer: Stop}
 	case ruling.Answer != Run:
 		return ruling
@@ -181,7 +169,7 @@ func judgeRepeat(c *Call, s *State) (ruling Ruling) {
 	switch hides := o.Refused && c.Named && c.ReliesOnGuests(); {
 	case hides && s.Unchecked != 0:
 		return Ruling{Answer: Wait}
-	case hides && s.Trace.Bars(c, fence.Passes()):
+	case hides && s.Trace.Bars(c, Past{s.Remnant.Erased, fence}):
 		ruling.Answer = MayBeLost
 	case c.MayPrecede(o.Stamp.SureFrom):
 		ruling.Answer = Unsure
@@ -241,7 +229,7 @@ func (s *State) CancelsFrom() Millis {
 // remnantOfAllBegun turns away every call that has begun, dated or not. One may have taken the present offer, and gets no other.
 func (s *State) remnantOfAllBegun() Remnant {
 	latest := s.Time + MostAhead
-	return Remnant{Fence{min(max(s.Time, s.Remnant.Passes()), latest) + 1, latest + 1}, Never}
+	return Remnant{Fence: Fence{min(max(s.Time, s.Remnant.Passes()), latest) + 1, latest + 1}, Until: Never}
 }
 
 // ReliesOnGuests reports whether a missing outcome is enough for the call only if no guest has a part under its ID. Any run of an update may have had guests.
@@ -254,7 +242,7 @@ func (c *Call) BeginsAfter(end Millis) bool { return end != 0 && c.Dated && c.Be
 
 // RemnantAfter returns the remnant that turns away a call which BeginsAfter the end of its ID.
 func (c *Call) RemnantAfter(end Millis) Remnant {
-	return Remnant{Fence{end, c.Began + 1}, c.Began + 1 + max(c.Keep, RemnantLife)}
+	return Remnant{Fence: Fence{end, c.Began + 1}, Until: c.Began + 1 + max(c.Keep, RemnantLife)}
 }
 
 // MayPrecede reports whether the call may have begun before a time, which is zero for none.

@@ -29,7 +29,7 @@ func TestJudge(t *testing.T) {
 	var (
 		// The name's last use ended a minute ago, and a call from 70 s after that has had its outcome.
 		fence  = Fence{noon - minute, noon + 10*second}
-		ended  = State{Remnant: Remnant{fence, noon + hour}}
+		ended  = State{Remnant: Remnant{Fence: fence, Until: noon + hour}}
 		reused = recorded(Outcome{Stamp: Stamp{Made: noon, Fence: fence, Dated: true}})
 		// The name has been used again, after a use whose call was undated.
 		afterUndated = recorded(Outcome{Stamp: Stamp{Made: noon, AfterUndated: true}})
@@ -74,7 +74,7 @@ func TestJudge(t *testing.T) {
 		{"an undated call", undated(commit), ended, Ruling{Answer: NeedsBeginning}},
 		{"one after the remnant's end", undated(commit), State{Remnant: Erasure(noon - hour)}, Ruling{Answer: Run}},
 		{"a peek", undated(peek), ended, Ruling{Answer: NoOutcome}},
-		{"a plain resolve", undated(resolve), ended, Ruling{Answer: NeedsBeginning, Remnant: Remnant{Fence{fence.From + 1, noon + minute + 1}, Never}}},
+		{"a plain resolve", undated(resolve), ended, Ruling{Answer: NeedsBeginning, Remnant: Remnant{Fence: Fence{fence.From + 1, noon + minute + 1}, Until: Never}}},
 
 		{"a call of the last use, beside the next", dated(commit, fence.Gone-1, 0), reused, Ruling{Answer: Repeat}},
 		{"one that may be", dated(commit, noon, 0), reused, Ruling{Answer: Repeat, Offer: fence.From}},
@@ -86,7 +86,7 @@ func TestJudge(t *testing.T) {
 		{"one that may be of an earlier use", undated(commit), afterUndated, Ruling{Answer: NeedsBeginning}},
 		{"a plain resolve, which asks for the last use", undated(resolve), afterUndated, Ruling{Answer: Replay}},
 
-		{"a repeat from past the end", dated(commit, noon+second, 0), ending, Ruling{Answer: Replay, Remnant: Remnant{Fence{noon + second, noon + second + 1}, noon + second + 1 + hour}}},
+		{"a repeat from past the end", dated(commit, noon+second, 0), ending, Ruling{Answer: Replay, Remnant: Remnant{Fence: Fence{noon + second, noon + second + 1}, Until: noon + second + 1 + hour}}},
 		{"one that the remnant covers", dated(commit, noon, 0), State{Recorded: true, Outcome: overdue, Remnant: ended.Remnant}, Ruling{Answer: Replay}},
 		{"one in a frozen shard", dated(commit, noon, 0), State{Recorded: true, Outcome: overdue, Frozen: true}, Ruling{Answer: Replay}},
 
@@ -98,12 +98,17 @@ func TestJudge(t *testing.T) {
 		{"one of an ID that has survived", undated(resolve), State{Unchecked: noon, Recorded: true}, Ruling{Answer: Replay}},
 		{"an update whose name has a trace", dated(wire.KindUpdate, noon, 0), State{Trace: Trace{noon - hour, noon + 1}}, Ruling{Answer: MayBeLost}},
 		{"one from after its end", dated(wire.KindUpdate, noon, 0), State{Trace: Trace{noon - hour, noon}}, Ruling{Answer: Run}},
-		{"one whose remnant covers the trace", dated(wire.KindUpdate, fence.From, 0), State{Remnant: ended.Remnant, Trace: Trace{Began: fence.From - 1}}, Ruling{Answer: Run}},
+		{"one whose fence is past a trace without an end", dated(wire.KindUpdate, fence.From, 0), State{Remnant: ended.Remnant, Trace: Trace{Began: fence.Gone - 1}}, Ruling{Answer: MayBeLost}},
+		{"one whose name has ended after the trace's keep", dated(wire.KindUpdate, noon-1, 0), State{Remnant: Remnant{Fence: Fence{Gone: noon - minute}}, Trace: Trace{noon - hour, noon}}, Ruling{Answer: Run}},
+		{"one whose name has ended within it", dated(wire.KindUpdate, noon-1, 0), State{Remnant: Remnant{Fence: Fence{Gone: noon - minute - 1}}, Trace: Trace{noon - hour, noon}}, Ruling{Answer: MayBeLost}},
+		{"the traced call itself, from a fast clock", dated(wire.KindUpdate, noon-1, 0), State{Remnant: Remnant{Fence: Fence{Gone: noon - minute}}, Trace: Trace{noon - 1, noon}}, Ruling{Answer: MayBeLost}},
+		{"one whose traced use was erased", dated(wire.KindUpdate, noon, 0), State{Remnant: Remnant{Until: Never, Erased: noon - hour + 1}, Trace: Trace{Began: noon - hour}}, Ruling{Answer: Run}},
+		{"one whose trace is of a later use", dated(wire.KindUpdate, noon, 0), State{Remnant: Remnant{Until: Never, Erased: noon - hour}, Trace: Trace{Began: noon - hour}}, Ruling{Answer: MayBeLost}},
 		{"a resolve, which must not lift a later trace", undated(resolve), State{Remnant: ended.Remnant, Trace: Trace{Began: fence.From}}, Ruling{Answer: MayBeLost}},
-		{"a retry behind the fence of a stamp that has no From", dated(wire.KindCommit, noon-2, 0), State{Recorded: true, Outcome: Outcome{Stamp: Stamp{Made: noon, Fence: Fence{Gone: noon - 3}}}, Remnant: Remnant{Fence{noon - 3, noon - 1}, Never}}, Ruling{Answer: Repeat, Offer: noon}},
+		{"a retry behind the fence of a stamp that has no From", dated(wire.KindCommit, noon-2, 0), State{Recorded: true, Outcome: Outcome{Stamp: Stamp{Made: noon, Fence: Fence{Gone: noon - 3}}}, Remnant: Remnant{Fence: Fence{noon - 3, noon - 1}, Until: Never}}, Ruling{Answer: Repeat, Offer: noon}},
 		{"a refusal that may hide a lost use", undated(resolve), State{Recorded: true, Outcome: Outcome{Refused: true}, Unchecked: noon}, Ruling{Answer: Wait}},
 		{"a refusal that does", undated(resolve), State{Recorded: true, Outcome: Outcome{Refused: true}, Trace: Trace{Began: noon}}, Ruling{Answer: MayBeLost}},
-		{"a refusal after a use that is known", undated(resolve), State{Recorded: true, Outcome: Outcome{Refused: true, Stamp: Stamp{Fence: fence}}, Trace: Trace{Began: fence.Gone - 1}}, Ruling{Answer: Replay}},
+		{"a refusal after a use that is known", undated(resolve), State{Recorded: true, Outcome: Outcome{Refused: true, Stamp: Stamp{Fence: fence}}, Trace: Trace{fence.Gone - hour, fence.Gone + minute}}, Ruling{Answer: Replay}},
 		{"a cancellation that is not sure of it", undated(resolve), recorded(Outcome{Stamp: Stamp{SureFrom: noon}}), Ruling{Answer: Unsure}},
 	} {
 		c.state.Time, c.state.Clock, c.state.Window = noon, noon, 10*minute

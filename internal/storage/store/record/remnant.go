@@ -43,19 +43,44 @@ func RemnantIn(v *wire.Value) ids.Remnant {
 		return ids.Erasure(ids.Millis(v.Deadline) - ids.RemnantLife)
 	}
 	d := wire.NewDecoder(rest)
-	if fence := (ids.Fence{Gone: decodeMillis(&d), From: decodeMillis(&d)}); d.Err() == nil && !d.More() {
-		return ids.Remnant{Fence: fence, Until: cmp.Or(ids.Millis(v.Deadline), ids.Never)}
+	m := ids.Remnant{Fence: ids.Fence{Gone: decodeMillis(&d), From: decodeMillis(&d)}, Until: cmp.Or(ids.Millis(v.Deadline), ids.Never)}
+	if d.Err() != nil || d.More() {
+		return ids.Remnant{}
+	} else if m.Until == ids.Never && rest[len(rest)-1] != 0 {
+		m.Erased = m.From
 	}
-	return ids.Remnant{}
+	return m
 }
 
-// RemnantValue returns the row that stores a remnant.
+// RemnantValue returns the row that stores a remnant. That has its Erased only if that is its From: see ErasureRow.
+//
+// In release 0.7.0 the From of every remnant lifts traces, and a name that it has freed by one for good must stay free.
+// So one that erases nothing has a last byte of zero, which that release reads as a part of the number.
 func RemnantValue(m ids.Remnant) wire.Value {
 	v := wire.Value{Kind: wire.Bytes, Bytes: appendUvarints(bytes.Clone(remnantVerdict), uint64(m.Gone), uint64(m.From))}
 	if m.Until != ids.Never {
 		v.Deadline = wire.Deadline(m.Until)
+	} else if m.Erased < m.From {
+		v.Bytes[len(v.Bytes)-1] |= 0x80
+		v.Bytes = append(v.Bytes, 0)
 	}
 	return v
+}
+
+// RemnantRow returns the record that stores a name's remnant.
+func RemnantRow(partition, name []byte, m ids.Remnant) *NamedID {
+	m.Erased = 0
+	return &NamedID{partition, RemnantName(name), RemnantValue(m)}
+}
+
+// ErasureRow returns the record that stores the Erased of a name's remnant. It is a second remnant, which no fence replaces.
+func ErasureRow(partition, name []byte, erased ids.Millis) *NamedID {
+	return &NamedID{partition, ErasureName(name), RemnantValue(ids.Remnant{Fence: ids.Fence{From: erased}, Until: ids.Never, Erased: erased})}
+}
+
+// ErasureName returns that of the ErasureRow. Only a name whose remnant is for good has one.
+func ErasureName(name []byte) []byte {
+	return new(sha256.Sum256(append([]byte("the erasure of an ID"), name...)))[:]
 }
 
 // EarliestIn returns the least that meta.earliest must be in a shard that is given this remnant. One with an end may be dropped on its way.

@@ -21,6 +21,9 @@ func (r *Row) IsTrace() bool {
 	return r.Kind == NamedIDRow && bytes.HasPrefix(r.Value.Bytes, TraceVerdict)
 }
 
+// LeftTraces reports whether the commit with this verdict may have.
+func LeftTraces(verdict []byte) bool { return IsApplied(verdict) && GuestsIn(verdict) != nil }
+
 // TraceOf returns a request whose ID is that of the trace. An expiring one keeps its time, and so its window.
 func TraceOf(guest []byte, label cross.Label) wire.Request {
 	trace := wire.Request{Kind: wire.KindUpdate, Partition: guest}
