@@ -154,6 +154,8 @@ type Shard struct {
 	Archive string `json:"backlog_archive,omitempty"`
 	// Unchecked says why the shard has yet to learn what its guests applied before a forced recovery. Some of its calls wait until then.
 	Unchecked string `json:"unchecked,omitempty"`
+	// Forced says that it has had a forced recovery.
+	Forced bool `json:"forced,omitempty"`
 	// LastFrozen says that the last of its freezes and thaws was a freeze, even if it has lost that with its data.
 	LastFrozen bool `json:"last_frozen,omitempty"`
 	// Cessions are the promotions that the service knows the cluster to have ceded to.
@@ -216,7 +218,7 @@ func Describe(m *cluster.Map) *Status {
 }
 
 func describeShard(c *cluster.Config, replicas int) Shard {
-	s := Shard{ID: c.Shard, Epoch: c.Epoch, Members: []Member{}, Open: c.Open, Available: c.Open, Sealed: c.Recovery != nil, LastFrozen: c.LastFrozen, Cessions: c.Cessions}
+	s := Shard{ID: c.Shard, Epoch: c.Epoch, Members: []Member{}, Open: c.Open, Available: c.Open, Sealed: c.Recovery != nil, Forced: c.LostIn != 0, LastFrozen: c.LastFrozen, Cessions: c.Cessions}
 	s.Whole, s.Ranges, s.Moving = c.Whole(replicas), c.Ranges, c.Spell.Moving()
 	for _, m := range c.Members {
 		member := Member{Node: m.Node, State: m.Role}

@@ -16,7 +16,6 @@ import (
 	"example.com/catena/internal/backup/jsonl"
 	"example.com/catena/internal/backup/namedids"
 	"example.com/catena/internal/base/files/durable"
-	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/release"
 )
 
@@ -121,10 +120,7 @@ func (c *importCommand) Run(ctx context.Context, console *Console) error {
 			Into: into, Overwrite: c.Overwrite, Progress: console.Err,
 			MayEditIDs: func(needs release.Level) error { return c.mayEditIDs(ctx, needs) },
 			NewEditor:  func() *namedids.Editor { return c.newEditor(ctx) },
-			Owners: func() (owners cluster.Owners, err error) {
-				err = c.withHeads(ctx, func(heads *control.Cluster) error { owners = heads.Owners(); return nil })
-				return owners, err
-			},
+			WithHeads:  func(use func(*control.Cluster) error) error { return c.withHeads(ctx, use) },
 		})
 		if _, bad := errors.AsType[*jsonl.LineError](err); bad {
 			return invalid(err)

@@ -130,13 +130,16 @@ func (m *Manifest) Carried() (all record.Carried) {
 }
 
 func (m *Manifest) sumCalls() string {
-	if all := m.Carried(); all.Earliest == 0 && all.Lost == 0 {
+	if all := m.Carried(); all.Earliest == 0 && all.Lost == 0 && all.Checked == 0 {
 		return ""
 	}
 	text := []byte(m.Checksum)
 	for _, f := range m.Shards {
 		if text = fmt.Appendf(text, " %d", f.Earliest); f.Lost != 0 {
 			text = fmt.Appendf(text, "/%d", f.Lost)
+		}
+		if f.Checked != 0 {
+			text = fmt.Appendf(text, "+%d", f.Checked)
 		}
 	}
 	return fmt.Sprintf("%x", sha256.Sum256(text))
@@ -146,7 +149,7 @@ func (m Manifest) sum() string {
 	m.Checksum, m.CallsChecksum, m.Expiry = "", "", Expiry{}
 	m.Shards = slices.Clone(m.Shards)
 	for i := range m.Shards {
-		m.Shards[i].Time, m.Shards[i].Earliest, m.Shards[i].Lost = 0, 0, 0
+		m.Shards[i].Time, m.Shards[i].Earliest, m.Shards[i].Lost, m.Shards[i].Checked = 0, 0, 0, 0
 	}
 	encoded, _ := json.Marshal(m) // a time that was read from JSON can be written as JSON
 	sum := sha256.Sum256(encoded)

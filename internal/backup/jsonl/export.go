@@ -56,13 +56,13 @@ func Export(ctx context.Context, c *control.Cluster, out io.Writer, o ExportOpti
 		keys.Store(lines.lines - lines.idRemnants)
 		return lines.flush(err)
 	}
-	var lastLoss ids.Millis
+	var all record.Carried
 	for i, part := range cut.Parts {
 		wanted := engine.Selection{KeysOnly: true, Partition: []byte(partition)}
 		if o.IDs {
 			wanted, lines.edge = engine.Selection{Exported: true, Of: []byte(partition)}, part.Edge
 			lines.earliest, lines.lost = part.Earliest, part.Lost
-			lastLoss = max(lastLoss, part.Lost)
+			all = all.Join(part.Carried)
 		}
 		lines.enter([]byte(partition))
 		err := part.Scan(ctx, wanted, func(block []byte) error {
@@ -92,8 +92,8 @@ func Export(ctx context.Context, c *control.Cluster, out io.Writer, o ExportOpti
 		}
 		finished.Add(1)
 	}
-	if partition == "" && lastLoss != 0 {
-		lines.addWholeLoss(lastLoss)
+	if partition == "" {
+		lines.addWhole(all)
 	}
 	return keys.Load(), lines.finish()
 }

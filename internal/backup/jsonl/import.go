@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 
 	"example.com/catena"
+	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/namedids"
-	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/base/text/progress"
@@ -28,8 +28,8 @@ type ImportOptions struct {
 	// These two are called if the input has IDs, the first before anything is stored.
 	MayEditIDs func(needs release.Level) error
 	NewEditor  func() *namedids.Editor
-	// Owners is called if the input is a whole export of a cluster that has had a loss.
-	Owners func() (cluster.Owners, error)
+	// WithHeads is called if those IDs may concern other shards than their own.
+	WithHeads func(use func(*control.Cluster) error) error
 	// Progress takes lines for people.
 	Progress io.Writer
 }
@@ -38,7 +38,7 @@ type ImportOptions struct {
 // keys. It reads its input up to four times: to check it, to compare it with
 // the cluster, to store its IDs and to store its keys.
 func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, o ImportOptions) (int64, error) {
-	m := &importer{ImportOptions: o, client: client, in: in, repeats: newRepeats(), needs: release.Lowest}
+	m := &importer{ImportOptions: o, client: client, in: in, repeats: newRepeats(), needs: release.Lowest, bounds: bounds{firstGuest: ids.Never}}
 	err := m.check(ctx)
 	if err == nil && m.ids > 0 {
 		if err = o.MayEditIDs(m.needs); err != nil {
@@ -48,10 +48,13 @@ func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, o Impo
 	if err == nil && !o.Overwrite {
 		err = m.findClashes(ctx)
 	}
+	if err == nil && !m.bounds.isEmpty() {
+		err = o.WithHeads(func(c *control.Cluster) error { return m.bounds.announce(ctx, c) })
+	}
 	if err != nil {
 		return 0, fmt.Errorf("nothing was imported: %w", err)
 	}
-	if err := m.adoptIDs(); err != nil {
+	if err := m.adoptIDs(ctx); err != nil {
 		return 0, fmt.Errorf("%w\nThe import is %w: it may have stored some IDs, but no key. Run it again to store all", err, ErrUnfinished)
 	}
 	keys, doneLine, err := m.eachBatch(ctx, "imported", m.store)
@@ -76,7 +79,8 @@ type importer struct {
 	rows atomic.Int64
 	ids  int64
 	// needs is the level at which a cluster takes all those IDs.
-	needs release.Level
+	needs  release.Level
+	bounds bounds
 	// spared counts the keys that have another value than their expired line.
 	spared atomic.Int64
 }
@@ -85,6 +89,7 @@ func (m *importer) check(ctx context.Context) error {
 	defer progress.Show(m.Progress, func() string { return fmt.Sprintf("checked %d keys", m.rows.Load()) })()
 	return readRows(m.in, m.Into, func(r row) error {
 		if r.isID() {
+			m.bounds.note(r.asID(), m.Into != "")
 			if m.ids++; r.asID().IsFence() {
 				m.needs = max(m.needs, record.LevelOfID(&r.asID().Value))
 			}
@@ -97,7 +102,7 @@ func (m *importer) check(ctx context.Context) error {
 }
 
 // adoptIDs comes before the keys, so that no write whose effects have come can run again.
-func (m *importer) adoptIDs() error {
+func (m *importer) adoptIDs(ctx context.Context) error {
 	if m.ids == 0 {
 		return nil
 	}
@@ -108,7 +113,6 @@ func (m *importer) adoptIDs() error {
 	var (
 		mu        sync.Mutex
 		overruled []string
-		lastLoss  ids.Millis
 	)
 	editor.Overruled = func(partition string, name []byte) {
 		mu.Lock()
@@ -119,14 +123,15 @@ func (m *importer) adoptIDs() error {
 		return fmt.Sprintf("imported %d of %d IDs and remnants", editor.Done.Load()+editor.Remnants.Load(), m.ids)
 	})
 	err := editor.Finish(readRows(m.in, m.Into, func(r row) error {
-		if !r.isID() {
+		if !r.isID() || !m.bounds.note(r.asID(), m.Into != "") {
 			return nil
 		}
-		lastLoss = max(lastLoss, wholeLossIn(r.asID()))
 		return editor.Adopt(r.asID())
 	}))
-	if err == nil && lastLoss != 0 && m.Into == "" {
-		err = m.spreadLoss(lastLoss)
+	if err == nil && m.bounds.firstGuest != ids.Never {
+		err = m.WithHeads(func(c *control.Cluster) error {
+			return c.AnnounceGuests(ctx, m.bounds.firstGuest, m.bounds.whole.Checked)
+		})
 	}
 	stop()
 	// Clients may have acted on the refusals, and a second run would not find them.

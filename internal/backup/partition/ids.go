@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"time"
@@ -87,18 +88,28 @@ type rewoundIDs struct {
 	steps            stepSpool
 	// contradicted has the names for which the cluster had another outcome than a copy's source, and whether that gives way.
 	contradicted map[string]bool
+	// firstGuest is the least record.GuestTimeIn among a copy's IDs, or zero for none.
+	firstGuest ids.Millis
 }
 
 func (r *rewoundIDs) takeEarlier(name []byte, row wire.Value) error {
 	if record.IsRemnant(&row) && !r.ofCopy {
 		return nil
 	}
+	r.noteGuest(record.GuestTimeIn(&row))
 	return r.then.writeID(name, row)
+}
+
+func (r *rewoundIDs) noteGuest(began ids.Millis) {
+	r.firstGuest = min(cmp.Or(r.firstGuest, ids.Never), began)
 }
 
 func (r *rewoundIDs) takeExpiring(id, verdict []byte) error {
 	if !r.ofCopy {
 		return nil
+	}
+	if bytes.HasPrefix(verdict, record.TraceVerdict) {
+		r.noteGuest(ids.TimeOf(id))
 	}
 	return r.copied.add(append(wire.AppendBytes(nil, id), verdict...))
 }

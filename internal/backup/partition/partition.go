@@ -99,7 +99,7 @@ func RestorePartition(ctx context.Context, c *control.Cluster, o format.Options,
 		// An entry that is added from now on shows that the archive is alive.
 		err = r.scanUntil(ctx, r.Patience, func(entries int) (bool, error) { return entries > 0, nil })
 	}
-	for _, step := range []func(context.Context) error{r.checkRead, r.checkEdge, r.checkLoss, r.checkVacantEarly, r.run} {
+	for _, step := range []func(context.Context) error{r.checkRead, r.checkEdge, r.checkLoss, r.checkVacantEarly, r.announceGuest, r.run} {
 		if err == nil {
 			err = step(ctx)
 		}

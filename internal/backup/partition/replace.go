@@ -39,7 +39,7 @@ type replacement struct {
 
 func (r *replacement) run(ctx context.Context) error {
 	r.lock.Owner = rand.Uint64()
-	for _, step := range []func(context.Context) error{r.take, r.checkLocked, r.fill, r.open} {
+	for _, step := range []func(context.Context) error{r.take, r.checkLocked, r.fill, r.announceGuest, r.open} {
 		if err := step(ctx); err != nil {
 			return fmt.Errorf("%w\n%s", err, r.withdraw(context.WithoutCancel(ctx)))
 		}
@@ -154,6 +154,14 @@ func (r *replacement) checkLoss(context.Context) error {
 		return fmt.Errorf("%s tells of a forced recovery at %s, so the copy's shard would run no update until then; check the clocks, or copy under another name", r.source, format.LastInstant(int64(lost)))
 	}
 	return nil
+}
+
+// announceGuest is for a copy that brings parts of other homes' commits.
+func (r *replacement) announceGuest(ctx context.Context) error {
+	if !r.ids.ofCopy {
+		return nil
+	}
+	return r.AnnounceGuests(ctx, cmp.Or(r.ids.firstGuest, ids.Never), 0)
 }
 
 // checkContent keeps a copy from a partition that its own restore has left unfinished.

@@ -17,6 +17,7 @@ import (
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 )
 
@@ -79,6 +80,8 @@ type RestoreAnswer struct {
 	Shards int `json:"shards,omitzero"`
 	// Locks is set from level 2 on.
 	Locks *record.Locks `json:"locks,omitempty"`
+	// Checked is past the end of the shard's last check after a loss, from level 3 on.
+	Checked ids.Millis `json:"checked_ms,omitzero"`
 }
 
 // Conn is either end of a connection to CutPath.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/store/record"
@@ -40,6 +41,13 @@ func TestOnlyAWholeExportGivesItsLossToEveryShard(t *testing.T) {
 	imports(target, whole, "--partition", "home0")
 	if n := stopped("first"); n == 0 || n == homes {
 		t.Errorf("after the imports of one partition, %d of %d homes have the loss", n, homes)
+	}
+	// No other name leads to the shard of an isolated partition. This one has no loss to take along.
+	for i, owners := 0, (cluster.Owners{Founders: 4}); ; i++ {
+		if home := fmt.Sprint("home", i); owners.Locate(cluster.HashOf(home)) != owners.Locate(cluster.HashOf("home0")) {
+			target.run("isolate", home)
+			break
+		}
 	}
 	imports(target, whole)
 	if n := stopped("second"); n != homes {

@@ -200,6 +200,9 @@ func (r *replay) round(ctx context.Context, before int64, last uint64) (done boo
 	if r.Newest().Level >= release.Level3 {
 		lost = ids.Millis(newest.Losses.At(to))
 	}
+	if err := r.noteCheck(ctx, ids.Millis(min(newest.Losses.Unchecked, to))); err != nil {
+		return false, err
+	}
 	pass := func(stages bool) error {
 		return parallel.Do(ctx, len(shards), r.Parallel, func(ctx context.Context, i int) error {
 			j := r.newJob(shards[i], p)

@@ -23,6 +23,7 @@ import (
 	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 )
 
@@ -41,6 +42,8 @@ type restore struct {
 	// names has the shards that know the restore by a variant, and laterBase is the full backup that takes the place of a pruned one, or zero.
 	names     map[cluster.ShardID]string
 	laterBase uint64
+	// checked is the last time that noteCheck has told.
+	checked ids.Millis
 	// due counts the backup's records that belong to each shard, in the files that have been read.
 	due []atomic.Uint64
 	// These are for a refill. laterDecisions is set if an archive is replayed after the backup, leftOut has the ranges that cannot be filled,
@@ -148,6 +151,9 @@ func (r *restore) fill(ctx context.Context, begin *record.BeginRestore) error {
 	} else if err := r.everywhere(ctx, begin); err != nil {
 		return err
 	}
+	if err := r.noteCheck(ctx, r.Manifest.Carried().Checked); err != nil {
+		return err
+	}
 	if err := r.redecide(ctx, decisions); err != nil {
 		return err
 	}
@@ -155,6 +161,21 @@ func (r *restore) fill(ctx context.Context, begin *record.BeginRestore) error {
 		return err
 	}
 	return r.EachSource(ctx, "restored", r.load)
+}
+
+// noteCheck tells the shards when the source has last ended one, for the guests that may be imported later.
+func (r *restore) noteCheck(ctx context.Context, ended ids.Millis) error {
+	if ended <= r.checked || r.Newest().Level < release.Level3 {
+		return nil
+	}
+	err := parallel.Do(ctx, len(r.origins), retry.ShardsAtOnce, func(ctx context.Context, i int) error {
+		_, err := r.take(ctx, cluster.ShardID(i), &record.Inherit{Checked: ended})
+		return err
+	})
+	if err == nil {
+		r.checked = ended
+	}
+	return err
 }
 
 // takesRows reports whether a shard may lack rows of the backup. One that has replayed a change takes none, which would be older.

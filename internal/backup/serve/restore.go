@@ -111,7 +111,7 @@ func (s *server) serveRestore(w http.ResponseWriter, r *http.Request) {
 	} else {
 		s.replayed.Store(0)
 	}
-	answer := protocol.RestoreAnswer{Origin: after.Origin, Speaks: protocol.Speaks{Format: format.BlockFormat}, Locks: &after.Locks}
+	answer := protocol.RestoreAnswer{Origin: after.Origin, Speaks: protocol.Speaks{Format: format.BlockFormat}, Locks: &after.Locks, Checked: after.Checked}
 	for _, o := range after.Ranges {
 		answer.Shards = max(answer.Shards, int(o.Shard)+1)
 	}
@@ -124,6 +124,8 @@ func auditName(step record.Record) string {
 		return "begin-restore"
 	case *record.LoadRows, *record.Redecide:
 		return "restore"
+	case *record.Inherit:
+		return "import-ids"
 	case *record.SetSlot:
 		return "release-archive"
 	case *record.StopReplay:

@@ -15,6 +15,7 @@ import (
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/packs"
+	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 )
 
@@ -150,6 +151,7 @@ type Store interface {
 	Origin() record.Origin
 	Backlog() (_ changes.ArchiveID, behind bool)
 	Locks() record.Locks
+	Checked() ids.Millis
 	HasFeed() bool
 	Ranges() cluster.RangeTable
 	Flush()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 )
 
@@ -75,6 +76,8 @@ type Committed struct {
 	Origin record.Origin
 	Ranges cluster.RangeTable
 	Locks  record.Locks
+	// Checked is store.Shard.Checked.
+	Checked ids.Millis
 }
 
 // Commit logs a record, or an empty entry for nil, on a shard that this node leads, and waits until it is applied.
@@ -83,7 +86,7 @@ func (s *Set) Commit(ctx context.Context, shard cluster.ShardID, rec record.Reco
 	err := s.asHead(ctx, shard, func(r *replica, done func(error)) {
 		r.proposeRecord(rec, func(err error) {
 			if err == nil {
-				after = Committed{r.store.Applied(), r.store.Origin(), r.store.Ranges(), r.store.Locks()}
+				after = Committed{r.store.Applied(), r.store.Origin(), r.store.Ranges(), r.store.Locks(), r.store.Checked()}
 				r.reportAccess()
 			}
 			done(err)

@@ -85,6 +85,8 @@ func (x *recordExecution) admit(step record.Record) (done bool, _ error) {
 		return x.admitLockStep(step)
 	case *endOfCheck:
 		return x.admitEndOfCheck(step)
+	case *record.Inherit:
+		return true, x.inherit(step)
 	case *record.Redecide:
 		return x.admitRedecide(step)
 	case *record.Replay:

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"errors"
 
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/ids"
@@ -15,7 +14,7 @@ func (x *callExecution) adoptFence(r *request, row *wire.Value) error {
 	lost, traced, copied := record.TimesOfFence(r.Verdict)
 	// A marker for all IDs up to a later time would turn away every new call until then.
 	if latest := x.shardTime() + ids.MostAhead; lost > latest || copied > latest+1 && bytes.Equal(r.Name, record.MarkerName(r.Partition, nil)) {
-		return errors.New("it is from a time that is over a minute ahead of this cluster's clocks")
+		return record.ErrAhead
 	}
 	if err := x.checkWritable(r); err != nil && (!x.servesCheck(r) || x.now.Shortage.bars(r)) {
 		return err
@@ -64,9 +63,14 @@ func (x *callExecution) hasMarker(r *request, refused bool) (bool, error) {
 // passMarker goes with the end of a row, and covers tombstones too. The ID would outlast
 // either where the window's edge stands still, as in an idle shard, or where the window is longer.
 func (x *callExecution) passMarker(row *wire.Value) {
-	horizon := x.overlay.Meta.Horizon
-	if at, _ := record.TimeOfTombstone(row); record.IsTombstone(row) && horizon.Edge <= at {
-		horizon.Edge = at + 1
+	if at, _ := record.TimeOfTombstone(row); record.IsTombstone(row) {
+		x.raiseEdge(at + 1)
+	}
+}
+
+func (x *execution) raiseEdge(to ids.Millis) {
+	if horizon := x.overlay.Meta.Horizon; horizon.Edge < to {
+		horizon.Edge = to
 		x.logAs(&record.SetHorizon{Horizon: horizon}, 0)
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -113,6 +114,33 @@ func TestAFeedTellsOfALossForTheTimesBeforeItsCheckOrAfterAGap(t *testing.T) {
 			if got := b.home.Database().Tail.View().Losses.At(before); got != want {
 				t.Errorf("with gap %v, the records before %d go with the loss %d, want %d", gap, before, got, want)
 			}
+		}
+	}
+}
+
+func TestAShardThatHearsOfALateGuestStopsItsUpdate(t *testing.T) {
+	b := newBranches(t)
+	if status := b.update("winner"); status != wire.Applied {
+		t.Fatalf("the first run got the status %d", status)
+	}
+	b.guest = newOffice(t)
+	b.recoverHome(t)
+	b.home.flush()
+	b.home.reopen()
+	b.wait(time.Hour / 2)
+	b.home.commitRecords(&record.Inherit{Lost: b.home.Checked()})
+	if status := b.update("runner-up"); status != wire.TooOld {
+		t.Errorf("the same call with another guest got the status %d", status)
+	}
+	b.pays(wire.Applied, "a new call", 0)
+}
+
+func TestAShardInheritsNoBoundFromTheFuture(t *testing.T) {
+	o := newOffice(t)
+	later := record.ClockAt(o.clock.Wall.Add(time.Hour))
+	for _, step := range []record.Inherit{{Lost: later}, {Edge: later}} {
+		if _, err := o.ExecuteRecord(&step, o.now()); !errors.Is(err, record.ErrAhead) {
+			t.Errorf("%+v gave %v", step, err)
 		}
 	}
 }

@@ -55,6 +55,23 @@ func (x *execution) inheritLoss(before ids.Millis) {
 	}
 }
 
+// inherit logs what the step raises.
+func (x *recordExecution) inherit(step *record.Inherit) error {
+	if access := x.accessIn(&x.overlay.Meta); !step.Suits(access) {
+		return restriction(access)
+	} else if err := step.CheckTimes(x.shardTime()); err != nil {
+		return err
+	}
+	x.leaveBehind(step.Lost)
+	x.inheritLoss(step.Lost)
+	x.raiseGaps(record.Gaps{Checked: min(step.Checked, x.shardTime()+ids.MostAhead)})
+	x.raiseEdge(step.Edge)
+	return nil
+}
+
+// Checked returns the time of the last check's end, as of the last entry applied. One that has yet to end counts as ending now.
+func (s *Shard) Checked() ids.Millis { return ids.Millis(s.applied.Losses().Unchecked) }
+
 func (x *execution) lossSince(since ids.Millis, era cluster.Era) record.Record {
 	last := x.overlay.Meta.Lost
 	l := record.Loss{Before: max(x.shardTime(), last.Before+1), Era: era}

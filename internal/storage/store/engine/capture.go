@@ -110,11 +110,15 @@ type Selection struct {
 	// It only saves work: the answer may have any other record too.
 	Exported bool   `json:",omitempty"`
 	Of       []byte `json:",omitempty"`
+	// OnlyExpiring narrows Exported to the expiring IDs.
+	OnlyExpiring bool `json:",omitempty"`
 }
 
 // spaces returns the parts to scan, in order.
 func (s Selection) spaces() []rows.Space {
 	switch {
+	case s.Exported && s.OnlyExpiring:
+		return []rows.Space{record.SpaceStray, record.SpaceTimely}
 	case s.Exported:
 		return []rows.Space{rows.Data, record.SpaceNamed, record.SpaceStray, record.SpaceTimely}
 	case s.OnlyNamed:

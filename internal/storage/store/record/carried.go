@@ -25,19 +25,21 @@ type Carried struct {
 	Copied ids.Millis `json:"-"`
 	// Lost is the time of a loss of which the rows may lack traces: see Gaps.Unsure.
 	Lost ids.Millis `json:"lost_before_ms,omitzero"`
+	// Checked is as in Gaps. A move does not carry it, since any shard of the same cluster can be asked.
+	Checked ids.Millis `json:"checked_ms,omitzero"`
 }
 
 // Join returns what a shard must have that takes rows from both.
 func (c Carried) Join(o Carried) Carried {
 	return Carried{
 		max(c.Version, o.Version), max(c.Edge, o.Edge), max(c.Time, o.Time), max(c.Earliest, o.Earliest),
-		max(c.Inherited, o.Inherited), max(c.Resumed, o.Resumed), max(c.Copied, o.Copied), max(c.Lost, o.Lost),
+		max(c.Inherited, o.Inherited), max(c.Resumed, o.Resumed), max(c.Copied, o.Copied), max(c.Lost, o.Lost), max(c.Checked, o.Checked),
 	}
 }
 
 // Carried returns what must go wherever the shard's rows go.
 func (m *Meta) Carried() Carried {
-	return Carried{m.Version, m.Horizon.Edge, m.Time, m.Earliest, m.Inherited, m.Resumed, m.Copied, max(m.Lost.Before, m.Gaps.Unsure)}
+	return Carried{m.Version, m.Horizon.Edge, m.Time, m.Earliest, m.Inherited, m.Resumed, m.Copied, max(m.Lost.Before, m.Gaps.Unsure), m.Gaps.Checked}
 }
 
 func (m *Meta) carry(c Carried) {
@@ -57,7 +59,7 @@ func (c Carried) PutIn(m *move.Message) {
 }
 
 func carriedIn(m *move.Message) Carried {
-	return Carried{m.Version, ids.Millis(m.Edge), ids.Millis(m.Time), ids.Millis(m.Earliest), m.Inherited, ids.Millis(m.Resumed), ids.Millis(m.Copied), ids.Millis(m.Lost)}
+	return Carried{m.Version, ids.Millis(m.Edge), ids.Millis(m.Time), ids.Millis(m.Earliest), m.Inherited, ids.Millis(m.Resumed), ids.Millis(m.Copied), ids.Millis(m.Lost), 0}
 }
 
 // BeginRestore returns the first step of a restore that brings c. The caller names the backup.
@@ -66,5 +68,5 @@ func (c Carried) BeginRestore() *BeginRestore {
 }
 
 func (b *BeginRestore) carried() Carried {
-	return Carried{b.Version, b.Edge, b.Time, b.Earliest, b.Version, 0, 0, b.Lost}
+	return Carried{b.Version, b.Edge, b.Time, b.Earliest, b.Version, 0, 0, b.Lost, 0}
 }

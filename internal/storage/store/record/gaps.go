@@ -18,7 +18,7 @@ type Gaps struct {
 	Came ids.Millis
 	// Lacks is past the last sign that a guest lives on whose parts no shard has.
 	Lacks ids.Millis
-	// Checked is past the end of the last check, and so past every trace that it has brought.
+	// Checked is past the end of the last check, and so past every trace that it has brought. The check may be that of the rows' source.
 	Checked ids.Millis
 }
 

@@ -54,6 +54,7 @@ const (
 	kindSlot
 	kindLoss
 	kindGaps
+	kindInherit
 )
 
 // hasNotes is a bit of a stored kind. The record is then followed by a string of txn.Result.Notes.
@@ -108,6 +109,7 @@ var Kinds = map[recordKind]Traits{
 	kindSlot:          {Name: "an archive's slot", blank: blank[SetSlot], Level: release.Level3, step: true},
 	kindLoss:          {Name: "a loss or its check", blank: blank[Loss], Level: release.Level3},
 	kindGaps:          {Name: "gaps", blank: blank[Gaps], Level: release.Level3},
+	kindInherit:       {Name: "bounds from elsewhere", blank: blank[Inherit], Level: release.Level2, step: true},
 }
 
 func blank[T any, P interface {

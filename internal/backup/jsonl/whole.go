@@ -1,0 +1,87 @@
+package jsonl
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+
+	"example.com/catena/internal/backup/control"
+	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
+)
+
+// A partition may have no row, and then an export cannot name it. So a whole export ends with
+// lines for what holds in any partition, which an import gives to every shard.
+
+// These names set those lines apart from the ones for one partition. They are part of the format.
+var (
+	wholeLoss  = hashed("a loss in any partition")
+	wholeCheck = hashed("a check in any partition")
+	wholeEdge  = hashed("the expired IDs of any partition")
+)
+
+func hashed(text string) string { return string(new(sha256.Sum256([]byte(text)))[:]) }
+
+// addWhole names a partition that has a line already, if any has, since `import --partition` takes only files with one.
+func (w *lineWriter) addWhole(all record.Carried) {
+	partition := []byte(cmp.Or(w.first, "-"))
+	add := func(name string, value wire.Value) {
+		w.addLine(&record.Row{Kind: record.NamedIDRow, Partition: partition, Name: []byte(name), Value: value})
+	}
+	if all.Edge > ids.Millis(wire.MinDeadline) {
+		add(wholeEdge, record.MarkerBefore(partition, all.Edge, w.window).Value)
+	}
+	if all.Checked != 0 {
+		add(wholeCheck, record.LossRow(partition, all.Checked).Value)
+	}
+	if all.Lost != 0 {
+		add(wholeLoss, record.LossRow(partition, all.Lost).Value)
+	}
+}
+
+// bounds is what the lines of IDs ask of shards that may get none of them.
+type bounds struct {
+	whole record.Inherit
+	// firstGuest is the least record.GuestTimeIn.
+	firstGuest ids.Millis
+}
+
+// note reports whether the line is for the shard of its partition. In the import of one partition no line reaches another shard.
+func (b *bounds) note(r *record.Row, onePartition bool) (forItsShard bool) {
+	lost, _, edge := record.TimesOfFence(&r.Value)
+	switch name := string(r.Name); {
+	case onePartition && name == wholeCheck:
+	case !onePartition && name == wholeLoss:
+		b.whole.Lost = max(b.whole.Lost, lost)
+	case name == wholeCheck:
+		b.whole.Checked = max(b.whole.Checked, lost)
+	case name == wholeEdge:
+		b.whole.Edge = max(b.whole.Edge, edge)
+	default:
+		b.firstGuest = min(b.firstGuest, record.GuestTimeIn(&r.Value))
+		return true
+	}
+	return false
+}
+
+func (b *bounds) isEmpty() bool { return *b == bounds{firstGuest: ids.Never} }
+
+// announce comes before any line is stored.
+func (b *bounds) announce(ctx context.Context, c *control.Cluster) error {
+	step := b.whole
+	if c.Newest().Level < release.Level3 {
+		// That level cannot note a check, and takes each for one with a gap.
+		step.Lost, step.Checked = max(step.Lost, step.Checked), 0
+	}
+	if !c.NeedsEdge(step.Edge) {
+		step.Edge = 0
+	} else if err := c.CheckEdge(ctx, step.Edge); err != nil {
+		return err
+	}
+	if err := c.AnnounceGuests(ctx, b.firstGuest, b.whole.Checked); err != nil {
+		return err
+	}
+	return c.Inherit(ctx, step)
+}
