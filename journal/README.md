@@ -106,7 +106,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [damaged-files](damaged-files.md) | What proves a loss |
 | [late-nodes](late-nodes.md) | A late node is not a failed one. *Superseded in part* |
 | [forced-recoveries](forced-recoveries.md) | One rule for every forced recovery |
-| [traces-go-home](traces-go-home.md) | After a forced recovery, a home learns what its guests applied |
+| [traces-go-home](traces-go-home.md) | After a forced recovery, a home learns what its guests applied. *Superseded in part* |
 | [one-history-after-a-restart](one-history-after-a-restart.md) | What a restarted or rebuilt service waits for, and why an operator's word lapses |
 | [checked-bytes](checked-bytes.md) | Checksums on the wire and along the chain |
 | [read-errors-that-pass](read-errors-that-pass.md) | Why a failed read leaves no verdict, and how a later start takes the data up |
@@ -145,7 +145,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [archive](archive.md) | Continuous backup, restore to a time or of one partition, and the standby. *Superseded in part* |
 | [ceding-and-backlog](ceding-and-backlog.md) | Why a promotion writes into the old cluster's logs, and why an archive's backlog is held |
 | [refills-and-imports](refills-and-imports.md) | What a refill, an import and a copy must bring |
-| [a-loss-in-a-whole-export](a-loss-in-a-whole-export.md) | Why a whole export's loss goes to every shard |
+| [a-loss-in-a-whole-export](a-loss-in-a-whole-export.md) | Why a whole export's loss goes to every shard. *Superseded* |
 | [import](import.md) | An import that replaces nothing |
 | [freeze](freeze.md) | Stopping a cluster's writes |
 | [retiring](retiring.md) | Retiring a cluster |
@@ -174,6 +174,8 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [ci-time](ci-time.md) | Where CI's time went, and tests that rested on a calm machine |
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and how to find such tests |
 | [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | Delays that make the tests' races likely |
+| [no-fence-lifts-a-trace](no-fence-lifts-a-trace.md) | Why a trace ends only by itself or by its use's erasure |
+| [bounds-for-every-shard](bounds-for-every-shard.md) | How an import reaches homes that have no rows |
 | [ids-after-a-loss](ids-after-a-loss.md) | What the rules for IDs serve, and what a loss does to them. *Superseded in part* |
 | [owners](owners.md) | Who finishes each lock, hold and move |
 | [review-tests-of-level-3](review-tests-of-level-3.md) | Whether the tests of level 3 are as strict as those of 0.7.0 |

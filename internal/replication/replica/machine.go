@@ -14,8 +14,8 @@ import (
 	"example.com/catena/internal/replication/wal"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/engine"
-	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/record"
 )
 

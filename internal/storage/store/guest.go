@@ -81,7 +81,7 @@ func (x *callExecution) hold(r *request, m *cross.Message) error {
 		return err
 	}
 	held := cross.Hold{Name: m.Name, Voucher: x.nextVersion(), Age: m.Age, Partition: r.Partition, Label: m.Label, Follows: len(x.ahead) > 0, Uses: x.uses}
-	held.Life = x.lifeOf(r, m.Time)
+	held.Life = record.LifeOf(&r.Request, m.Time)
 	if r.Kind == wire.KindRead {
 		err = x.readPart(r, m.Share)
 	} else {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/overlay"
 	"example.com/catena/internal/storage/store/record"
@@ -19,7 +20,7 @@ type headState struct {
 	feedSetAt cluster.Seq
 	// lastLoad is the last entry that loads rows. The layers lack those.
 	lastLoad cluster.Seq
-	oldHolds oldHolds
+	oldHolds cross.OldHolds
 	// checked is a loss whose check this head has ended below level 3. checkWanted says that something has waited for one.
 	checked     record.Loss
 	checkWanted bool

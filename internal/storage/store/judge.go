@@ -20,6 +20,9 @@ var (
 	errCopied     = tooOld(HasMarker)
 )
 
+// Undone is the message for an ID whose commit a restore has taken back.
+const Undone = "a restore of the partition has undone this ID's commit, and the ID never runs again"
+
 var refusals = [...]error{
 	ids.Expired:        errTooOld,
 	ids.Repeat:         tooOld("this call may be from before its ID last ended, or was forgotten or resolved"),
@@ -27,7 +30,7 @@ var refusals = [...]error{
 	ids.NeedsBeginning: tooOld("the ID has had an outcome that has ended or was forgotten; a new call with it needs began_at_ms"),
 	ids.OtherBody:      errIDReused,
 	ids.Hidden:         errOutOfSight,
-	ids.Undone:         tooOld("a restore of the partition has undone this ID's commit, and the ID never runs again"),
+	ids.Undone:         tooOld(Undone),
 	ids.Copied:         errCopied,
 	ids.MayBeLost:      tooOld(MayBeLost),
 	ids.Unsure:         errUnsure,

@@ -2,10 +2,6 @@ package store
 
 import (
 	"bytes"
-	"slices"
-	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/cross"
@@ -24,19 +20,6 @@ var splitByLoss = declined((&wire.Outcome{
 	Status:  wire.TooOld,
 	Message: "another partition has its part of this ID's commit, but the home has no outcome: it was left out of an import or a copy, or lost in a recovery, after which `catena half-applied` names such commits",
 }).Append(nil))
-
-// lifeOf is for a part that its home has sent at a time. The home records the ID within seconds of that.
-func (x *callExecution) lifeOf(r *request, sent int64) (life cross.Life) {
-	if len(r.Name) == 0 {
-		return life
-	} else if r.undated() {
-		return cross.Life{Began: max(sent, 1)}
-	}
-	if life.Began = r.Began; r.Keep != 0 {
-		life.End = sent + max(r.Keep, wire.LeastKeep) + int64(ids.MostAhead)
-	}
-	return life
-}
 
 // leaveTrace goes with a settlement. The trace outlasts every call that begins before the ID's end.
 func (x *callExecution) leaveTrace(held *cross.Hold) {
@@ -77,30 +60,8 @@ func (x *callExecution) checkTrace(r *request, m *cross.Message) error {
 		return splitByLoss
 	}
 	// A lost home's Commit may still be on its way to a hold, which has no trace until then.
-	earlier := func(h *cross.Hold) bool { return h.Age != m.Age && bytes.Equal(h.Label, m.Label) }
-	if x.overlay.oldHolds.mayHave(x.head, m.Label, x.now.Mono) && slices.ContainsFunc(x.head.Holds(), earlier) {
+	if x.overlay.oldHolds.HasEarlier(x.head, m, x.now.Mono) {
 		return errHeld
 	}
 	return nil
-}
-
-// oldHolds spares most parts a look at every hold. It has the labels of all that are old enough to have outlasted a recovery.
-type oldHolds struct {
-	labels []uint64
-	due    time.Duration
-}
-
-// oldHoldAge is far less than a forced recovery takes.
-const oldHoldAge = 250 * time.Millisecond
-
-func (o *oldHolds) mayHave(head *cross.Head, label cross.Label, now time.Duration) bool {
-	if now >= o.due {
-		o.labels, o.due = o.labels[:0], now+oldHoldAge
-		for _, held := range head.Holds() {
-			o.labels = append(o.labels, xxh3.Hash(held.Label))
-		}
-		slices.Sort(o.labels)
-	}
-	_, found := slices.BinarySearch(o.labels, xxh3.Hash(label))
-	return found
 }

@@ -36,6 +36,19 @@ func TraceOf(guest []byte, label cross.Label) wire.Request {
 	return trace
 }
 
+// LifeOf is for a part that its home has sent at a time. The home records the ID within seconds of that.
+func LifeOf(r *wire.Request, sent int64) (life cross.Life) {
+	if len(r.Name) == 0 {
+		return life
+	} else if r.Undated || r.Began == 0 {
+		return cross.Life{Began: max(sent, 1)}
+	}
+	if life.Began = r.Began; r.Keep != 0 {
+		life.End = sent + max(r.Keep, wire.LeastKeep) + int64(ids.MostAhead)
+	}
+	return life
+}
+
 // LifeIn is for the hold of a named ID. One from level 1 has none, and counts as that of an undated call.
 func LifeIn(held *cross.Hold) cross.Life {
 	if held.Life.Began != 0 {

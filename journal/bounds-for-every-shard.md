@@ -1,0 +1,30 @@
+# An import tells every shard what no row can
+
+## The problem
+
+Three doubled writes had one cause: a fact had to reach a shard that none of the imported rows goes to.
+
+- A whole export's loss went [under made-up names](a-loss-in-a-whole-export.md), and no such name leads to an isolated partition.
+- A partition without keys had no line, so its expired IDs ran again in a longer window.
+- A guest that came back after its home's check was never read by it, and a trace does not name its home.
+
+## The choice
+
+One step, `Inherit`, goes to the heads. It is never logged: a head raises the loss, the check's time and the window's edge with the records that it has. So no replica learns a new record, and it works at level 2. The search for names is gone.
+
+**A late guest.** The command asks the shards when their last checks ended. If a trace is older than that, each shard that has had a check or a move goes by that time, as after a gap. It asks before it stores anything, and again after the IDs, since a check may end in between. Backups, archives and whole exports carry the check's time, so a cluster that is made from them does the same.
+
+| Option | Why not |
+|---|---|
+| Every import of a guest makes every shard unsure | A plain resolve would never cancel again, in clusters that had no loss |
+| Check again | The import has no parts to read |
+| Compare the runs of an ID in both clusters | An earlier attempt did. Model testers broke it three times, and imports took 3 to 15 times as long |
+| Always ask all shards | No partition could be imported while any shard is down. A cluster without a loss now skips those |
+
+**Expired IDs.** The edge is the one bound on all expiring IDs of a shard, and every move and backup carries it. But raising it would end the replays of the target's own older IDs. So if the target's window reaches behind the source's edge, the command first reads the target's expiring IDs. If one is that old, it refuses, and says from when it would succeed. With equal windows it reads nothing. A marker for the whole shard would have needed no refusal, but is a new state for moves, backups and archives to carry.
+
+## What no program can mend
+
+Until a guest has come back, its home's cluster has nothing of the commit. A rerun in that time cannot be told from a new call.
+
+Behind a gap, the same holds for an undated update, a new delivery and a fast clock, if the call has other guests. The guest that was paid keeps only a hash of the ID. To find it, every such call would have to ask every partition, for good.
