@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"io"
 	"math"
@@ -86,7 +87,7 @@ func (s *site) sortedExport() string {
 			ID        []byte `json:"id_bytes"`
 		}
 		check(s.t, json.Unmarshal([]byte(text), &line))
-		return bytes.Equal(line.ID, record.MarkerBefore([]byte(line.Partition), 1, 0).Key)
+		return bytes.Equal(line.ID, record.MarkerBefore([]byte(line.Partition), 1, 0).Key) || bytes.Equal(line.ID, new(sha256.Sum256([]byte("the expired IDs of any partition")))[:])
 	}), "")
 }
 
