@@ -22,8 +22,6 @@ import (
 func (c *Cluster) Inherit(ctx context.Context, step record.Inherit) error {
 	if step == (record.Inherit{}) {
 		return nil
-	} else if err := step.CheckTimes(record.ClockAt(time.Now())); err != nil {
-		return err
 	}
 	for done := 0; ; {
 		shards := c.AllShards()[done:]

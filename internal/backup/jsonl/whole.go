@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"fmt"
+	"time"
 
 	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/base/protocol/release"
@@ -52,7 +54,7 @@ type bounds struct {
 func (b *bounds) note(r *record.Row, onePartition bool) (forItsShard bool) {
 	lost, _, edge := record.TimesOfFence(&r.Value)
 	switch name := string(r.Name); {
-	case onePartition && name == wholeCheck:
+	case onePartition && (name == wholeCheck || name == wholeEdge):
 	case !onePartition && name == wholeLoss:
 		b.whole.Lost = max(b.whole.Lost, lost)
 	case name == wholeCheck:
@@ -75,7 +77,9 @@ func (b *bounds) announce(ctx context.Context, c *control.Cluster) error {
 		// That level cannot note a check, and takes each for one with a gap.
 		step.Lost, step.Checked = max(step.Lost, step.Checked), 0
 	}
-	if !c.NeedsEdge(step.Edge) {
+	if err := step.CheckTimes(record.ClockAt(time.Now())); err != nil {
+		return fmt.Errorf("a line for all partitions: %w", err)
+	} else if !c.NeedsEdge(step.Edge) {
 		step.Edge = 0
 	} else if err := c.CheckEdge(ctx, step.Edge); err != nil {
 		return err
@@ -83,5 +87,9 @@ func (b *bounds) announce(ctx context.Context, c *control.Cluster) error {
 	if err := c.AnnounceGuests(ctx, b.firstGuest, b.whole.Checked); err != nil {
 		return err
 	}
-	return c.Inherit(ctx, step)
+	err := c.Inherit(ctx, step)
+	if err != nil && c.Newest().Level < release.Level3 {
+		return fmt.Errorf("%w\nA head of release 0.7.0 takes no line for all partitions. Upgrade the servers first, or export and import one partition at a time", err)
+	}
+	return err
 }
