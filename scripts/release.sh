@@ -18,7 +18,7 @@ for target; do
   name="catena-${target%/*}-${target#*/}"
   CGO_ENABLED=0 GOOS=${target%/*} GOARCH=${target#*/} go build -trimpath -o "$stage/$name/catena" ./cmd/catena
   tar -cf "$stage/source.tar" --exclude node_modules --exclude dist --exclude '*.tgz' --exclude '*.test' \
-    LICENSE ./*.md ./*.go go.mod go.sum api clients cmd deploy docs examples internal journal peers proto scripts
+    LICENSE ./*.md ./*.go go.mod go.sum api clients cmd deploy docs examples index internal journal peers proto ranks scripts
   tar -xf "$stage/source.tar" -C "$stage/$name"
   tar -czf "$out/$name.tar.gz" -C "$stage" "$name"
   echo "$out/$name.tar.gz"

@@ -1,0 +1,151 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/catena"
+	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/cli/launch"
+)
+
+func TestMain(m *testing.M) {
+	defer testcluster.RemoveBuilds()
+	m.Run()
+}
+
+var lots = Table{Prefix: "lot/", Indexes: map[string]Terms{
+	"word": func(_ string, value []byte) []string { return strings.Fields(string(value)) },
+}}
+
+type house struct {
+	*testing.T
+	c         *catena.Client
+	partition string
+}
+
+func (h house) try(change func(*catena.Run) error) error {
+	_, err := h.c.Update(h.Context(), h.partition, change)
+	return err
+}
+
+func (h house) update(change func(*catena.Run) error) {
+	h.Helper()
+	if err := h.try(change); err != nil {
+		h.Error(err)
+	}
+}
+
+func (h house) put(table Table, key, value string) {
+	h.update(func(run *catena.Run) error { return table.Put(run, table.Prefix+key, []byte(value)) })
+}
+
+func (h house) finds(terms catena.Range, limit int, want string) {
+	h.Helper()
+	var got string
+	h.update(func(run *catena.Run) error {
+		found, err := lots.Find(run, "word", terms, limit)
+		got = ""
+		for _, item := range found {
+			got += strings.TrimPrefix(item.Key, lots.Prefix)
+		}
+		return err
+	})
+	if got != want {
+		h.Errorf("%q finds %q, not %q", terms, got, want)
+	}
+}
+
+func (h house) has(want Faults) func(Faults, error) {
+	return func(got Faults, err error) {
+		h.Helper()
+		if got != want || err != nil {
+			h.Errorf("got %+v, %v, not %+v", got, err, want)
+		}
+	}
+}
+
+func TestTables(t *testing.T) {
+	testcluster.Parallel(t)
+	cluster := testcluster.New(t, testcluster.Options{
+		Settings: launch.Settings{Nodes: 1, Shards: 1, Replicas: 1, MinCopies: 1}, MemberFlags: testcluster.PatientService,
+	})
+	c, err := catena.NewClient(cluster.Address(), &catena.Options{Timeout: 5 * time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for name, test := range map[string]func(house){
+		"follow their records": followRecords, "are checked and repaired": checkAndRepair, "fill while in use": fillInUse, "refuse bad input": refuseBadInput,
+	} {
+		t.Run(name, func(t *testing.T) { test(house{t, c, name}) })
+	}
+}
+
+func followRecords(h house) {
+	h.put(lots, "a", "iron axe axe")
+	h.put(lots, "b", "iron sword")
+	h.put(lots, "c", "iron\x00 ironwood")
+	h.finds(Exactly("iron"), 9, "ab")
+	h.finds(catena.Prefix("iron"), 9, "abcc")
+	h.finds(catena.Range{}, 3, "aab")
+	h.put(lots, "a", "steel axe")
+	h.update(func(run *catena.Run) error { return lots.Delete(run, "lot/c") })
+	h.finds(catena.Range{}, 9, "abab")
+	h.finds(catena.Range{Start: "b", End: "sword"}, 9, "ba")
+	h.has(Faults{})(lots.Check(h.Context(), h.c, h.partition))
+}
+
+func checkAndRepair(h house) {
+	h.put(lots, "a", "iron axe")
+	h.put(lots, "b", "oak")
+	h.update(func(run *catena.Run) error {
+		run.Put("lot/a", []byte("steel axe"))
+		run.Delete("lot/b")
+		return nil
+	})
+	if h.try(func(run *catena.Run) error { _, err := lots.Find(run, "word", Exactly("iron"), 1); return err }) == nil {
+		h.Error("a stale entry has given an answer")
+	}
+	h.has(Faults{Missing: 1, Stale: 2})(lots.Check(h.Context(), h.c, h.partition))
+	h.has(Faults{Missing: 1, Stale: 2})(lots.Repair(h.Context(), h.c, h.partition))
+	h.finds(catena.Range{}, 9, "aa")
+	h.has(Faults{Stale: 2})(Table{Prefix: lots.Prefix}.Repair(h.Context(), h.c, h.partition))
+	h.finds(catena.Range{}, 9, "")
+}
+
+func fillInUse(h house) {
+	const records = 40
+	for i := range records {
+		h.put(Table{Prefix: lots.Prefix}, fmt.Sprint(i), "old same")
+	}
+	var writers sync.WaitGroup
+	for i := range records / 2 {
+		writers.Go(func() { h.put(lots, fmt.Sprint(2*i), "new same") })
+	}
+	if _, err := lots.Repair(h.Context(), h.c, h.partition); err != nil {
+		h.Error(err)
+	}
+	writers.Wait()
+	h.has(Faults{})(lots.Check(h.Context(), h.c, h.partition))
+	if count, err := h.c.Count(h.Context(), h.partition, catena.Prefix(entriesRoot)); count != 2*records {
+		h.Errorf("there are %d entries, %v", count, err)
+	}
+}
+
+func refuseBadInput(h house) {
+	for i, mistake := range []func(*catena.Run) error{
+		func(run *catena.Run) error { return lots.Put(run, "other", nil) },
+		func(run *catena.Run) error { return Table{}.Put(run, "lot/a", nil) },
+		func(run *catena.Run) error { _, err := lots.Find(run, "none", Exactly("a"), 1); return err },
+		func(run *catena.Run) error { _, err := lots.Find(run, "word", Exactly("a"), 0); return err },
+	} {
+		if err := h.try(mistake); !errors.Is(err, catena.ErrInvalid) {
+			h.Errorf("mistake %d ended with %v", i, err)
+		}
+	}
+}

@@ -1,0 +1,149 @@
+// Package index finds records by their contents. Its entries are ordinary keys in the records' own partition,
+// and change in the caller's own commits, so an index is never behind its records.
+package index
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+
+	"example.com/catena"
+)
+
+// Terms returns the terms under which a record is found. Terms sort as bytes, so pad numbers with zeros.
+// It must give the same for the same record in every program; to change it, give the index a new name.
+type Terms func(key string, value []byte) []string
+
+// Table describes the records under a prefix, in any partition that has some. Only its methods may change them.
+type Table struct {
+	// Prefix starts the records' keys. The entries are under "index/", so it may not overlap that.
+	Prefix  string
+	Indexes map[string]Terms
+}
+
+const entriesRoot = "index/"
+
+// escape keeps the order of terms, and leaves two zero bytes free to end one.
+var escape = strings.NewReplacer("\x00", "\x00\x01").Replace
+
+// Exactly is the range of one term. catena.Prefix gives all that start with a text.
+func Exactly(term string) catena.Range { return catena.Range{Start: term, End: term + "\x00"} }
+
+// Put stores a record and its entries when the run commits. The key includes the prefix.
+func (t Table) Put(run *catena.Run, key string, value []byte) error {
+	if err := t.reindex(run, key, t.entriesOf(key, value)); err != nil {
+		return err
+	}
+	run.Put(key, value)
+	return nil
+}
+
+// Delete deletes a record and its entries when the run commits.
+func (t Table) Delete(run *catena.Run, key string) error {
+	if err := t.reindex(run, key, nil); err != nil {
+		return err
+	}
+	run.Delete(key)
+	return nil
+}
+
+// MaxFound is the largest limit of Find. Each record that it returns is one of the run's operations.
+const MaxFound = 500
+
+// Find returns the first records that have a term in the range, by term and then by key.
+// A record comes once for each such term. The run conflicts if the answer changes.
+func (t Table) Find(run *catena.Run, index string, terms catena.Range, limit int) ([]catena.Item, error) {
+	if err := t.check(t.Prefix); err != nil {
+		return nil, err
+	} else if t.Indexes[index] == nil {
+		return nil, invalid("the table has no index %q", index)
+	} else if limit < 1 || limit > MaxFound {
+		return nil, invalid("the limit must be from 1 to %d", MaxFound)
+	}
+	prefix := t.indexPrefix(index)
+	keys := catena.Range{Start: prefix + escape(terms.Start), End: catena.Prefix(prefix).End}
+	if terms.End != "" {
+		keys.End = prefix + escape(terms.End)
+	}
+	entries, err := run.Scan(keys, limit)
+	if err != nil || len(entries) == 0 {
+		return nil, err
+	}
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		names[i] = string(entry.Bytes)
+	}
+	values, err := run.GetMany(names...)
+	if err != nil {
+		return nil, err
+	}
+	found := make([]catena.Item, len(entries))
+	for i, entry := range entries {
+		if !slices.Contains(t.storedEntriesOf(names[i], values[i]), entry.Key) {
+			return nil, fmt.Errorf("index: the record %q has changed without the index %q, which needs a repair", names[i], index)
+		}
+		found[i] = catena.Item{Key: names[i], Value: values[i]}
+	}
+	return found, nil
+}
+
+func (t Table) reindex(run *catena.Run, key string, entries []string) error {
+	if err := t.check(key); err != nil {
+		return err
+	}
+	old, err := run.Get(key)
+	if err != nil {
+		return err
+	}
+	before := t.storedEntriesOf(key, old)
+	for _, entry := range before {
+		if !slices.Contains(entries, entry) {
+			run.Delete(entry)
+		}
+	}
+	for _, entry := range entries {
+		if !slices.Contains(before, entry) {
+			run.Put(entry, []byte(key))
+		}
+	}
+	return nil
+}
+
+func (t Table) check(key string) error {
+	if strings.HasPrefix(t.Prefix, entriesRoot) || strings.HasPrefix(entriesRoot, t.Prefix) {
+		return invalid("the table's prefix %q overlaps %q", t.Prefix, entriesRoot)
+	} else if !strings.HasPrefix(key, t.Prefix) {
+		return invalid("the key %q does not start with the table's prefix %q", key, t.Prefix)
+	}
+	return nil
+}
+
+func (t Table) entriesPrefix() string { return entriesRoot + url.PathEscape(t.Prefix) + "/" }
+
+func (t Table) indexPrefix(index string) string {
+	return t.entriesPrefix() + url.PathEscape(index) + "/"
+}
+
+// entriesOf returns their keys, sorted. Each holds the record's key.
+func (t Table) entriesOf(key string, value []byte) (entries []string) {
+	for index, terms := range t.Indexes {
+		for _, term := range terms(key, value) {
+			entries = append(entries, t.indexPrefix(index)+escape(term)+"\x00\x00"+key)
+		}
+	}
+	slices.Sort(entries)
+	return slices.Compact(entries)
+}
+
+// storedEntriesOf gives a counter none, since it is no record.
+func (t Table) storedEntriesOf(key string, v catena.Value) []string {
+	if v.Kind != catena.Bytes {
+		return nil
+	}
+	return t.entriesOf(key, v.Bytes)
+}
+
+func invalid(format string, args ...any) error {
+	return &catena.Error{Outcome: catena.Invalid, Reason: catena.ReasonBadRequest, Op: -1, Message: "index: " + fmt.Sprintf(format, args...)}
+}
