@@ -79,6 +79,7 @@ func sorted(model map[string]int64) (all []Entry) {
 
 func followModel(t *testing.T, c *catena.Client) {
 	ctx, b, dice, model := t.Context(), Board{"boards", "a/b"}, rand.New(rand.NewPCG(1, 2)), map[string]int64{}
+	must(t, b.Tidy(ctx, c))
 	for round := range 12 {
 		// Some rounds leave long rows of equals. A round can change one player twice.
 		choices, changes := scores[:1+dice.IntN(len(scores))], make([]Entry, 6)
