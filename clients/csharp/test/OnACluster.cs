@@ -20,17 +20,18 @@ internal sealed class OnACluster(string address)
         }
     }
 
-    public async Task UpdatesOfTwoPartitionsAdmitNoPhantom()
+    public async Task AnUpdateRunsAgainWheneverWhatItHasReadChanges()
     {
         var (p, guest) = (NewPartition(), NewPartition());
-        await Task.WhenAll(Enumerable.Range(0, 8).Select(_ => client.UpdateAsync(p, async run =>
+        var rivals = new Queue<Txn>([new Txn(p).Put("seat/1", ""), new Txn(guest).Add("price", 7)]);
+        await client.UpdateAsync(p, async run =>
         {
-            var (seats, tries) = (run.ScanAsync(new("seat/")), run.In(guest).GetAsync("tries"));
-            if ((await seats).Count < 3) run.Put($"seat/{Guid.NewGuid()}", "");
-            run.In(guest).SetCounter("tries", (await tries).Counter + 1);
-        })));
-        var snapshot = await client.ReadAsync(new Query(p).Count(new()).In(guest).Get("tries"));
-        Equal((snapshot.Pages[0].Count, snapshot.Items[0].Counter), (3, 8));
+            var (seats, price) = (run.ScanAsync(new("seat/")), run.In(guest).GetAsync("price"));
+            run.In(guest).SetCounter("bill", (await seats).Count * (await price).Counter);
+            if (rivals.TryDequeue(out var rival)) await client.CommitAsync(rival);
+        });
+        var snapshot = await client.ReadAsync(new Query(p).Count(new()).In(guest).Get("bill"));
+        Equal((snapshot.Pages[0].Count, snapshot.Items[0].Counter), (1, 7));
     }
 
     public async Task AnUpdateWithAnIdCanBeRepeated()
