@@ -23,6 +23,8 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [client](client.md) | The Go client and the gateway |
 | [typescript-client](typescript-client.md) | The client for Node.js |
 | [python-client](python-client.md) | The client for Python |
+| [csharp-client](csharp-client.md) | The client for .NET |
+| [kubernetes](kubernetes.md) | Manifests, and a probe that paces updates |
 | [batches](batches.md) | Batches and streams for other languages |
 | [reads](reads.md) | Confirmed reads against leases |
 | [scans](scans.md) | Scans that cost what they return |
