@@ -20,7 +20,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 | [Resharding](#resharding) | 0 | 1 | 0 | 10 |
 | [Security](#security) | 1 | 2 | 0 | 11 |
 | [Several partitions](#several-partitions) | 0 | 0 | 1 | 17 |
-| [Storage](#storage) | 0 | 0 | 0 | 16 |
+| [Storage](#storage) | 0 | 0 | 0 | 17 |
 | [Tests](#tests) | 0 | 0 | 0 | 25 |
 | [The change feed](#the-change-feed) | 0 | 0 | 0 | 20 |
 | [The gateway](#the-gateway) | 2 | 0 | 0 | 21 |
@@ -561,6 +561,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [One flipped bit in a save dropped all later writes of its shard](flipped-bit-drops-later-writes.md)
 - [A node acknowledged writes into a folder that was gone](folder-removed.md)
 - [A flipped newline kept a node from starting](identity-newline.md)
+- [A lifetime began before its call was sent](lifetime-from-a-stale-clock.md)
 - [Dead segments were written over under another hard link](linked-segment-overwritten.md)
 - [A lost list of databases condemned a stand-in](list-condemns-stand-in.md)
 - [A missing dead segment ended the node](missing-segment-exits.md)

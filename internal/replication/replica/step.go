@@ -23,7 +23,7 @@ const (
 
 // stepping is what a step knows of itself.
 type stepping struct {
-	// wall and now are when it began.
+	// wall and now are when it began, or began its last entry.
 	wall time.Time
 	now  time.Duration
 	// budget is what it may still spend. Work of any size passes while some is left.
@@ -75,7 +75,8 @@ func (r *replica) callsInProgress() (calls int) {
 // step takes all events that have come, and moves everything on as far as the budget allows.
 // It executes at most one batch of writes. It reports whether it has left work.
 func (r *replica) step(now time.Time, budget int) (more bool) {
-	r.wall, r.now, r.budget, r.more, r.leftEntries = now, now.Sub(r.set.started), budget, false, false
+	r.advanceClock(now)
+	r.budget, r.more, r.leftEntries = budget, false, false
 	r.inbox.take(&r.batch)
 	for _, task := range r.batch.tasks {
 		task()
@@ -101,6 +102,13 @@ func (r *replica) step(now time.Time, budget int) (more bool) {
 	r.noteReplay(r.serving() && r.chain.Replaying() && r.progress.idleTicks.Load() < stuckAfter)
 	r.endStep()
 	return more
+}
+
+// advanceClock never goes back, although a step's time may have been read before the last step ended.
+func (r *replica) advanceClock(now time.Time) {
+	if !now.Before(r.wall) {
+		r.wall, r.now = now, now.Sub(r.set.started)
+	}
 }
 
 func (r *replica) advance() {

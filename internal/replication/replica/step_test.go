@@ -111,3 +111,27 @@ func TestValuesOutlastTheReuseOfTheirBuffers(t *testing.T) {
 		})
 	}
 }
+
+// A node that is paused after it has read its clock takes calls that were sent later, and may date their arrival as early.
+func TestALifetimeBeginsNoSoonerThanItsCallWasSent(t *testing.T) {
+	r := newRig(t)
+	a := r.start("a")
+	r.open(1, a.as(cluster.Full))
+	c, head := a.connect(), a.all()[0]
+	c.expect(c.call(increment("first")), wire.Applied)
+	a.stepByHand()
+	paused := time.Now()
+	time.Sleep(10 * time.Millisecond)
+	step := func(budget int) bool { return head.step(paused, budget) }
+
+	sent := time.Now()
+	lease := commit("lease", wire.Op{Code: wire.OpPutFor, Key: []byte("k"), N: time.Hour.Milliseconds()})
+	c.versionOf(c.sendAt(paused.Sub(a.started), time.Hour, lease), step)
+	tag := c.call(get("k"))
+	stepUntil(r, step, func() bool { return c.reply(tag) != nil })
+	_, rest := c.expect(tag, wire.Applied)
+	var value wire.Value
+	if value.Decode(&rest); int64(value.Deadline) < sent.Add(time.Hour).UnixMilli() {
+		t.Errorf("the deadline is %d ms early", sent.Add(time.Hour).UnixMilli()-int64(value.Deadline))
+	}
+}

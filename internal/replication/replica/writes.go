@@ -133,6 +133,8 @@ func (r *replica) propose() bool {
 // beginEntry returns what the store needs to make a leading head's next entry.
 func (r *replica) beginEntry(shortage store.Shortage) store.Now {
 	r.writes.executing = true
+	// The step may have begun before its calls were sent, and lifetimes and commits' times must not count from then.
+	r.advanceClock(r.set.Scheduler.Now())
 	now := store.Now{
 		At: r.chain.Next(), Issuer: r.chain.Issuer(), LostIn: r.chain.LostIn(), Level: r.level, Shortage: shortage,
 		Wall: fault.Wall(r.wall), Mono: r.now, Window: r.set.settings.Load().IDWindow,
@@ -144,8 +146,7 @@ func (r *replica) beginEntry(shortage store.Shortage) store.Now {
 		now.Lag = lag(r.wall)
 	}
 	if clusterTime := r.set.ClusterTime; clusterTime != nil {
-		// The step may have begun before its calls were sent.
-		now.Stamp = r.set.stamp(clusterTime(r.set.Scheduler.Now()))
+		now.Stamp = r.set.stamp(clusterTime(r.wall))
 	}
 	return now
 }

@@ -28,6 +28,7 @@ type Now struct {
 	Level    release.Level
 	Shortage Shortage
 
+	// Wall is read after the calls have arrived, so that no lifetime counts from before its call was sent.
 	Wall time.Time
 	// Doubt is how far Wall may be ahead, going by other machines. Nothing expires within that span.
 	Doubt time.Duration

@@ -31,14 +31,13 @@ const nothingDue wire.Deadline = 1
 type timing struct {
 	// Keys expire if their deadline is before due.
 	due wire.Deadline
-	// latest is the later clock at the monotonic reading mono. It is zero while no key can get a deadline.
+	// latest is the later clock. It is zero while no key can get a deadline.
 	latest time.Time
-	mono   time.Duration
 }
 
 func (x *callExecution) readClocks() {
 	now := &x.now
-	x.timing = timing{due: nothingDue, mono: now.Mono}
+	x.timing = timing{due: nothingDue}
 	if now.Doubt == math.MaxInt64 {
 		return
 	}
@@ -69,13 +68,13 @@ func (s *Shard) SeeTime(now time.Time) (due bool) {
 	return s.usable() && e.first.Earlier(s.rows.NextDeadline()).Before(e.present)
 }
 
-// Now implements txn.Timer. A node that is paused after it has read its clock takes calls that were sent later.
+// Now implements txn.Timer.
 func (v *view) Now() (wire.Deadline, error) {
 	t := &v.shard.timing
 	if t.latest.IsZero() {
 		return 0, errNoClocks
 	}
-	return wire.Deadline(record.ClockAt(t.latest.Add(max(v.call.Arrived-t.mono, 0)))), nil
+	return wire.Deadline(record.ClockAt(t.latest)), nil
 }
 
 // runOnLiveKeys is run, after the expiry of the due keys that the call names and of the overdue ones in its ranges.

@@ -291,15 +291,6 @@ func TestOneWrongClockMakesNoKeyDieEarly(t *testing.T) {
 	}
 }
 
-func TestALifetimeBeginsNoSoonerThanItsCallArrived(t *testing.T) {
-	r := expiringReplica(t)
-	call := Call{Arrived: r.clock.Mono + 5*time.Second, Request: commitAt(r.clock.Wall, 1, putFor("k", time.Second)).Append(nil)}
-	r.executeAll([]Call{call}, func(*Call, []byte) {})
-	if got := r.get("k").Deadline - r.wallDeadline(); got != 6000 {
-		t.Errorf("the deadline is %d ms after the head read its clock", got)
-	}
-}
-
 func TestNothingExpiresWhileAShardTakesNoDeletes(t *testing.T) {
 	r := expiringReplica(t)
 	r.write(putFor("k", time.Second))
