@@ -56,8 +56,7 @@ func (s *Server) ServeClient(w http.ResponseWriter, r *http.Request, maps Maps) 
 		return
 	}
 	c := &Client{conn: conn, caller: transport.CallerOf(r.Context()), wantsShort: wire.WantsShortAnswers(r.Header), maps: maps, server: s}
-	// The handler returns, so that the HTTP server's buffers and stack do not last as long as the connection.
-	go c.serve()
+	c.serve()
 }
 
 // newSender has no limit of its own: see Client.Behind.

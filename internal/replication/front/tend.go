@@ -2,10 +2,13 @@ package front
 
 import (
 	"encoding/binary"
+	"maps"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
+	"example.com/catena/internal/base/cpu/prefetch"
 	"example.com/catena/internal/base/memory/ledger"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
@@ -14,9 +17,9 @@ import (
 
 // tender visits all connected clients from one goroutine. With a timer for each, thousands of idle ones would keep the cores waking.
 type tender struct {
-	// clients maps each *Client to its *lastVisit.
-	clients sync.Map
-	started sync.Once
+	mu sync.Mutex
+	// clients is nil until the goroutine runs.
+	clients map[*Client]struct{}
 }
 
 // lastVisit is what the tender has seen of a client.
@@ -28,30 +31,49 @@ type lastVisit struct {
 }
 
 func (t *tender) add(c *Client) {
-	t.clients.Store(c, &lastVisit{movedAt: c.server.now()})
-	t.started.Do(func() { go t.run(c.server) })
+	c.lastVisit.movedAt = c.server.now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.clients == nil {
+		t.clients = map[*Client]struct{}{}
+		go t.run(c.server)
+	}
+	t.clients[c] = struct{}{}
 }
 
-func (t *tender) remove(c *Client) { t.clients.Delete(c) }
+func (t *tender) remove(c *Client) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.clients, c)
+}
 
 func (t *tender) run(s *Server) {
-	const visitsAtOnce = 256
+	const visitsAtOnce = 128
+	var all []*Client
 	for sleep.For(s.ctx, SignOfLifeEvery) {
-		visits := 0
-		for c, last := range t.clients.Range {
-			c.(*Client).tend(last.(*lastVisit))
-			if visits++; visits%visitsAtOnce == 0 {
-				runtime.Gosched()
+		t.mu.Lock()
+		all = slices.AppendSeq(all[:0], maps.Keys(t.clients))
+		t.mu.Unlock()
+		for group := range slices.Chunk(all, visitsAtOnce) {
+			for _, c := range group {
+				prefetch.Read(c)
 			}
+			now := s.now()
+			for _, c := range group {
+				c.tend(now)
+			}
+			runtime.Gosched()
 		}
+		clear(all)
 	}
 }
 
 // tend hangs up on a client that is idle, or whose frame stands still. It sends empty frames while the node
 // receives a call or works on one. Or the client would take the connection for dead, and the work would start again.
 // Those say how far its frames have come. It also tells the client when the cluster has other nodes. It never blocks.
-func (c *Client) tend(v *lastVisit) {
-	now, intake, before := c.server.now(), c.intake.Load(), v.taken
+func (c *Client) tend(now time.Duration) {
+	v := &c.lastVisit
+	intake, before := c.intake.Load(), v.taken
 	var sign wire.Intake
 	if v.taken = c.taken.Load(); intake != receiving || v.taken-v.moved >= ledger.Piece || c.frames.Load() != v.frames {
 		v.movedAt, v.moved, v.frames = now, v.taken, c.frames.Load()

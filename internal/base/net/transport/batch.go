@@ -31,8 +31,25 @@ type loan struct {
 	bytes []byte
 }
 
-// idleBatches has those that have been written, so that an idle stream keeps none.
-var idleBatches = sync.Pool{New: func() any { return new(batch) }}
+// These have the batches that have been written, so that an idle stream keeps none. A crowd needs many, and a few streams
+// need large ones. In one pool, each of the many would come to one of those, and grow.
+var narrowBatches, wideBatches sync.Pool
+
+// narrowBatch is the room of a new batch, which few of a crowd's streams fill.
+const narrowBatch = 2 << 10
+
+func newBatch(wide bool) (b *batch) {
+	if wide {
+		b, _ = wideBatches.Get().(*batch)
+	}
+	if b == nil {
+		b, _ = narrowBatches.Get().(*batch)
+	}
+	if b == nil {
+		b = &batch{bytes: make([]byte, 0, narrowBatch)}
+	}
+	return b
+}
 
 // last returns the batch that takes the next frame.
 func (b *batch) last() *batch {
@@ -41,7 +58,7 @@ func (b *batch) last() *batch {
 		last = b.later[n-1]
 	}
 	if len(last.bytes) >= fullBatch {
-		last = idleBatches.Get().(*batch)
+		last = newBatch(true)
 		b.later = append(b.later, last)
 	}
 	return last
@@ -91,7 +108,11 @@ func (b *batch) drop() (left int) {
 	clear(b.loans)
 	if b.held.Release(); cap(b.bytes) <= maxDirect {
 		*b = batch{bytes: b.bytes[:0], loans: b.loans[:0], held: b.held}
-		idleBatches.Put(b)
+		if cap(b.bytes) > narrowBatch {
+			wideBatches.Put(b)
+		} else {
+			narrowBatches.Put(b)
+		}
 	}
 	return left
 }

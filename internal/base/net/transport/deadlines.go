@@ -60,6 +60,7 @@ func (d *deadlines) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	d.ownWrites.Store(true)
 	conn, buffered, err := d.control.Hijack()
 	if c, ok := conn.(*served); ok {
+		c.forgetCertificates()
 		conn = c.withoutHeaders()
 	}
 	return conn, buffered, err

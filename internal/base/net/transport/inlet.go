@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,11 +53,10 @@ type pollable interface {
 // Inlet reads a stream's frames for a Receiver. A job does that, once in a round.
 // Where no pool watches the socket, as on other systems than Linux, Run does.
 type Inlet struct {
-	// job reads if polled is set, and again wakes it. It leaves to Run what blocks or ends the stream, and is paused meanwhile.
+	// job reads if polled is set, and again wakes it. It is paused before Start, and during an await.
 	job    rounds.Job
 	polled tryReader
 	again  func()
-	left   chan func(context.Context) error
 	paused atomic.Bool
 
 	conn     net.Conn
@@ -68,11 +68,16 @@ type Inlet struct {
 	// place, if set, holds so much of its port's memory for bytes that have been read and not delivered.
 	place *accepted
 	held  int
+
+	// life is that of a polled stream. An await holds waiting, so that the stream does not end before it.
+	life    context.Context
+	end     context.CancelCauseFunc
+	waiting sync.Mutex
 }
 
 // NewInlet takes over all reading from conn. No write to it may be under way. pool may be nil.
 func NewInlet(pool *rounds.Pool, conn net.Conn, receiver Receiver) *Inlet {
-	in := &Inlet{conn: conn, receiver: receiver, chunks: chunks{reuse: true}, left: make(chan func(context.Context) error, 1)}
+	in := &Inlet{conn: conn, receiver: receiver, chunks: chunks{reuse: true}}
 	if in.gate, _ = receiver.(Gate); in.gate != nil {
 		in.chunks.most = wire.Large / 2
 		if s, ok := conn.(*stream); ok {
@@ -93,30 +98,57 @@ func NewInlet(pool *rounds.Pool, conn net.Conn, receiver Receiver) *Inlet {
 
 // Run returns when the stream or ctx has ended, and closes the stream. The receiver then gets no more calls.
 func (in *Inlet) Run(ctx context.Context) error {
-	defer in.conn.Close()
-	if in.polled == nil {
-		defer context.AfterFunc(ctx, func() { _ = in.conn.Close() })()
-		for {
-			if _, next := in.read(in.conn.Read, time.Now); next != nil {
-				if err := next(ctx); err != nil {
-					return err
-				}
-			}
-		}
+	if in.polled != nil {
+		ended := make(chan error)
+		in.Start(ctx, func(err error) { ended <- err })
+		return <-ended
 	}
-	defer in.job.Stop()
+	defer in.conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = in.conn.Close() })()
 	for {
-		// Bytes may have come with the handshake, or during a pause.
-		in.paused.Store(false)
-		in.job.Wake()
-		select {
-		case next := <-in.left:
+		if _, next := in.read(in.conn.Read, time.Now); next != nil {
 			if err := next(ctx); err != nil {
 				return err
 			}
-		case <-ctx.Done():
-			return ctx.Err()
 		}
+	}
+}
+
+// Start is Run in the background, and gives its result to ended. A stream that a pool watches has no goroutine
+// while it is read, since each garbage collection would go through the stacks of thousands.
+func (in *Inlet) Start(ctx context.Context, ended func(error)) {
+	if in.polled == nil {
+		go func() { ended(in.Run(ctx)) }()
+		return
+	}
+	in.life, in.end = context.WithCancelCause(ctx)
+	context.AfterFunc(in.life, func() {
+		in.job.Stop()
+		in.waiting.Lock()
+		_ = in.conn.Close()
+		in.waiting.Unlock()
+		ended(context.Cause(in.life))
+	})
+	// Bytes may have come with the handshake.
+	in.resume()
+}
+
+func (in *Inlet) resume() {
+	in.paused.Store(false)
+	in.job.Wake()
+}
+
+// await does what blocks or ends the stream, while the job is paused.
+func (in *Inlet) await(next func(context.Context) error) {
+	in.waiting.Lock()
+	defer in.waiting.Unlock()
+	if in.life.Err() != nil {
+		return
+	}
+	if err := next(in.life); err != nil {
+		in.end(err)
+	} else {
+		in.resume()
 	}
 }
 
@@ -132,7 +164,7 @@ func (in *Inlet) Move(now time.Time) (bytes int) {
 		n, next := in.read(try, func() time.Time { return now })
 		if bytes += n; next != nil {
 			in.paused.Store(true)
-			in.left <- next
+			go in.await(next)
 			break
 		}
 	}

@@ -126,3 +126,43 @@ func TestAnInletsSocketWaitsForRoomUntilItsDeadline(t *testing.T) {
 		t.Fatalf("a write that nobody reads ended with %v", err)
 	}
 }
+
+// waitingGate has each frame wait until the stream's end, and then a little longer.
+type waitingGate struct {
+	keeper
+	waits, waited chan struct{}
+}
+
+func (*waitingGate) Took(int)   {}
+func (*waitingGate) Delivered() {}
+
+func (g *waitingGate) Admit(int, []byte) func(context.Context) error {
+	return func(ctx context.Context) error {
+		close(g.waits)
+		<-ctx.Done()
+		time.Sleep(10 * time.Millisecond)
+		close(g.waited)
+		return nil
+	}
+}
+
+func TestAStartedInletEndsOnlyAfterItsGatesWait(t *testing.T) {
+	near, far := socketPair(t)
+	g, ended := &waitingGate{keeper{t: t}, make(chan struct{}), make(chan struct{})}, make(chan error)
+	ctx, cancel := context.WithCancel(t.Context())
+	NewInlet(startRounds(t), near, g).Start(ctx, func(err error) { ended <- err })
+	if _, err := far.Write(make([]byte, frameHeader)); err != nil {
+		t.Fatal(err)
+	}
+	<-g.waits
+	cancel()
+	err := <-ended
+	select {
+	case <-g.waited:
+	default:
+		t.Error("the inlet has ended while its gate waited")
+	}
+	if err == nil {
+		t.Error("the inlet has ended without an error")
+	}
+}

@@ -13,6 +13,16 @@ const maxUnasked = 4 << 10
 
 var errUnasked = errors.New("the peer keeps asking for new TLS keys")
 
+// sealed is the records of one write. They are needed for no longer than that takes, so a few serve all streams.
+type sealed struct{ bytes []byte }
+
+var idleSealed = sync.Pool{New: func() any { return new(sealed) }}
+
+func (s *sealed) drop() {
+	s.bytes = s.bytes[:0]
+	idleSealed.Put(s)
+}
+
 // recordConn lies between TLS and a socket, so that TLS need never wait for the socket. TLS cannot go
 // on after a write that was cut short, but keeps a part of a record after a read that timed out. A checkedConn does the same.
 type recordConn struct {
@@ -29,7 +39,7 @@ type recordConn struct {
 	mu sync.Mutex
 	// Once gathers is set, writes go to gathered. sealing says that the stream has asked for them.
 	gathers, sealing bool
-	gathered         *batch
+	gathered         *sealed
 }
 
 func (c *recordConn) NetConn() net.Conn { return c.Conn }
@@ -77,7 +87,7 @@ func (c *recordConn) Write(p []byte) (int, error) {
 	}
 	defer c.mu.Unlock()
 	if c.gathered == nil {
-		c.gathered = idleBatches.Get().(*batch)
+		c.gathered = idleSealed.Get().(*sealed)
 	}
 	if !c.sealing && len(c.gathered.bytes) > maxUnasked {
 		return 0, errUnasked
@@ -88,7 +98,7 @@ func (c *recordConn) Write(p []byte) (int, error) {
 
 // writeAppended writes what add appends, with no further copy.
 func (c *recordConn) writeAppended(add func([]byte) []byte) error {
-	b := idleBatches.Get().(*batch)
+	b := idleSealed.Get().(*sealed)
 	b.bytes = add(b.bytes)
 	c.mu.Lock()
 	if c.gathers && c.gathered == nil {
@@ -109,7 +119,7 @@ func (c *recordConn) gather(sealing bool) {
 	c.gathers, c.sealing = true, sealing
 }
 
-func (c *recordConn) take() (records *batch) {
+func (c *recordConn) take() (records *sealed) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	records, c.gathered, c.sealing = c.gathered, nil, false

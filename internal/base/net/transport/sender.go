@@ -28,16 +28,21 @@ type Sender struct {
 	wake, drained wake.Flag
 	// job is not assigned if only Run writes.
 	job rounds.Job
+	// failed is set by Start. helped then says that a goroutine does the work of Run, or has failed at it.
+	failed func()
+	helped atomic.Bool
 
 	mu     spin.Mutex
 	queued *batch
+	// wide says that the stream has needed more than a narrowBatch.
+	wide bool
 	// lease holds the backlog while charged is set.
 	lease   ledger.Lease
 	charged bool
 
 	// writing is held by whoever writes, and guards the rest.
 	writing sync.Mutex
-	// stream is nil outside Run.
+	// stream is nil outside Run, unless Start has set it.
 	stream io.Writer
 	// batch was last taken from queued. Its rest, which begins with unsent, must go first and to the same stream.
 	batch  *batch
@@ -75,9 +80,10 @@ func (s *Sender) Charge(account *ledger.Account) *Sender {
 	return s
 }
 
-// Close drops the queued frames, and refuses further ones. Run must have returned.
+// Close drops the queued frames, and refuses further ones. Run must have returned, and the stream of Start must be closed.
 func (s *Sender) Close() {
 	s.limit.Store(0)
+	s.setStream(nil)
 	s.Discard()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -144,7 +150,7 @@ func (s *Sender) queue(shard cluster.ShardID, encode func([]byte) []byte, parts 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.queued == nil {
-		s.queued = idleBatches.Get().(*batch)
+		s.queued = newBatch(s.wide)
 	}
 	b := s.queued.last()
 	start := len(b.bytes)
@@ -152,6 +158,7 @@ func (s *Sender) queue(shard cluster.ShardID, encode func([]byte) []byte, parts 
 	lent := b.add(parts, in)
 	size := len(b.bytes) - start + lent
 	setFrameSize(b.bytes[start:], size)
+	s.wide = s.wide || len(b.bytes) > narrowBatch
 	s.backlog.Add(int64(size))
 	s.chargeLocked()
 	return true
@@ -159,8 +166,35 @@ func (s *Sender) queue(shard cluster.ShardID, encode func([]byte) []byte, parts 
 
 // Flush writes what is queued, as far as that takes no wait, and leaves the rest to Run.
 func (s *Sender) Flush() {
-	if s.Backlog() > 0 && !s.tryWrite() {
-		s.wake.Raise()
+	if s.Backlog() == 0 || s.tryWrite() {
+		return
+	}
+	if s.wake.Raise(); s.failed != nil && !s.helped.Swap(true) {
+		go s.help()
+	}
+}
+
+// Start takes the place of Run for a sender in a pool that has one stream, until Close. It must come before any frame.
+// It needs a goroutine only while the stream is slow to take a write. If that fails, it calls failed.
+func (s *Sender) Start(w io.Writer, failed func()) {
+	s.failed = failed
+	s.setStream(w)
+}
+
+func (s *Sender) help() {
+	for {
+		select {
+		case <-s.wake:
+			if s.writeAll() != nil {
+				s.failed()
+				return
+			}
+		default:
+			// A Flush may have raised the flag just now, and left it to this goroutine.
+			if s.helped.Store(false); len(s.wake) == 0 || s.helped.Swap(true) {
+				return
+			}
+		}
 	}
 }
 
@@ -221,6 +255,9 @@ func (s *Sender) setStream(w io.Writer) {
 func (s *Sender) writeAll() error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	if s.stream == nil {
+		return nil
+	}
 	if err := s.writeUnsent(); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"math/rand/v2"
+	"net"
 	"runtime"
 	"sync"
 	"testing"
@@ -104,5 +105,25 @@ func TestLentPartsArriveInTheirPlacesAndOutliveTheirLender(t *testing.T) {
 	idle.SendParts(0, func(b []byte) []byte { return b }, [][]byte{make([]byte, leastLent), {1}}, nil)
 	if idle.Discard(); idle.Backlog() != 0 {
 		t.Errorf("%d bytes are left after a discard", idle.Backlog())
+	}
+}
+
+// Each frame is sent when the goroutine that has written the last is about to end.
+func TestAStartedSenderWritesEveryFrameToAStreamThatTakesNoneAtOnceAndReportsItsFailure(t *testing.T) {
+	s, failed := NewSenderIn(startRounds(t), rounds.ToAnswer, 1<<30, nil), make(chan struct{})
+	near, far := net.Pipe()
+	s.Start(near, func() { close(failed) })
+	frames := NewFrameReader(far)
+	for i := range cluster.ShardID(2000) {
+		s.Send(i, func(b []byte) []byte { return b })
+		if shard, _, err := frames.Next(); shard != i || err != nil {
+			t.Fatalf("frame %d came as %d: %v", i, shard, err)
+		}
+	}
+	_ = far.Close()
+	s.Send(0, func(b []byte) []byte { return b })
+	<-failed
+	if s.Close(); s.Backlog() != 0 {
+		t.Errorf("a closed sender has %d bytes", s.Backlog())
 	}
 }

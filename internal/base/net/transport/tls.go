@@ -93,6 +93,15 @@ func (c *served) greet(conn *tls.Conn) error {
 	return errors.Join(conn.SetWriteDeadline(time.Time{}), conn.SetReadDeadline(time.Now().Add(l.greeting)))
 }
 
+// forgetCertificates follows a connection's last request. They are a quarter of the objects that each garbage collection
+// would visit for it. TLS has the same lists, and reads them no more after its handshake.
+func (c *served) forgetCertificates() {
+	if state := c.tlsState; state != nil {
+		clear(state.PeerCertificates)
+		clear(state.VerifiedChains)
+	}
+}
+
 // withTLSState gives requests what the HTTP server would if it did TLS itself.
 func withTLSState(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
