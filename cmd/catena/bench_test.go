@@ -115,6 +115,8 @@ func testFailedAudit(s shell) {
 
 func testBenchMerge(s shell) {
 	s.fails(failure, "after --start-at", smallBench("trade --start-at 2001-01-01T00:00:00Z")...)
+	s.with("2001-01-01T00:00:00Z\n").fails(failure, "after --start-at", smallBench("trade --ask-start")...)
+	s.with("soon").fails(failure, "read the start", smallBench("trade --ask-start")...)
 	start := time.Now().Add(5 * time.Second).Format(time.RFC3339Nano)
 	var files []string
 	var waits []func() error

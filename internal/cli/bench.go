@@ -82,7 +82,10 @@ type benchFlags struct {
 	clusterFlags `embed:""`
 }
 
-const mostClients = 10_000
+const (
+	mostClients  = 10_000
+	longestStart = 1 << 10
+)
 
 func (f *benchFlags) run(ctx context.Context, console *Console, workload bench.Workload, options catena.Options) error {
 	workload.Population = f.Population
@@ -97,6 +100,7 @@ func (f *benchFlags) run(ctx context.Context, console *Console, workload bench.W
 		return err
 	}
 	config := bench.Config{Workload: workload, Servers: bench.NewServers(&f.Network, status), SkipCost: f.SkipCost, SkipStorage: f.SkipStorage, Progress: console.Err}
+	config.Input = func(ctx context.Context) ([]byte, error) { return console.readInput(ctx, "-", longestStart) }
 	defer config.Servers.Close()
 	// Closing the clients also ends the calls in flight after a signal.
 	ctx, cancel := context.WithCancel(ctx)

@@ -40,6 +40,8 @@ type Config struct {
 	SkipStorage bool
 	// Progress, if set, takes lines for people.
 	Progress io.Writer
+	// Input returns all of standard input. Only Schedule.AskStart needs it.
+	Input func(context.Context) ([]byte, error)
 	// Observe, if set, is told of each call, from any goroutine. It must not block.
 	Observe func(Call)
 }
