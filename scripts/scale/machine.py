@@ -40,10 +40,12 @@ def holds_within(seconds: float, condition: Callable[[], bool], pause: float = 0
 
 
 def runs(pid: int) -> bool:
+    """A process shows as a zombie before its last thread has ended, and holds its port until then."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+        stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     except OSError:
         return False
+    return stat[0] != "Z" or stat[17] != "1"
 
 
 class Machine:
@@ -117,7 +119,7 @@ class Machine:
         with (self.logs / "hops").open("a", buffering=1) as log:
             hops.beside(hops.serve, self.plan, self.me, log)
             while True:
-                print(json.dumps(sample.take(self.pids("catena*"))), flush=True)
+                print(json.dumps(sample.take(self.pids("catena*"), self.plan.link)), flush=True)
                 time.sleep(1 - time.time() % 1)
 
     def drive(self) -> None:
@@ -198,8 +200,7 @@ class Machine:
         self.start_servers(self.plan.server)
 
     def load(self) -> None:
-        """Starts from empty folders, and returns when this machine is ready to play."""
-        self.stop()
+        """Needs empty folders, as `stop` leaves them, and returns when this machine is ready to play."""
         self.logs.mkdir(parents=True)
         (self.logs / "plan.json").write_text(json.dumps(vars(self.plan), default=vars))
         authority = f"--ca-cert {self.options.programs}/ca.crt --ca-key {self.options.programs}/ca.key"
@@ -270,8 +271,8 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="replaces a key of the plan, in TOML")
     parser.add_argument("--me", type=int, required=True, help="this machine's number in the plan")
     parser.add_argument("--programs", type=Path, required=True, help="the folder with the programs, ca.crt and ca.key")
-    parser.add_argument("--data", type=Path, required=True, help="a folder for the servers' data, which `load` and `stop` delete")
-    parser.add_argument("--work", type=Path, required=True, help="a folder for the logs, which `load` and `stop` delete")
+    parser.add_argument("--data", type=Path, required=True, help="a folder for the servers' data, which `stop` deletes")
+    parser.add_argument("--work", type=Path, required=True, help="a folder for the logs, which `stop` deletes")
     phases = parser.add_subparsers(dest="phase", required=True)
     for phase in ("load", "serve", "stop", "watch", "drive"):
         phases.add_parser(phase)

@@ -35,6 +35,7 @@ class Plan:
     check_flags: str = ""
     nodes: int = 1
     absent: int = 0
+    link: str = "eth0"
     port: int = 7400
     server: str = "catena"
     client: str = "catena"

@@ -8,7 +8,7 @@ here=$(dirname "$0") plan=$1 programs=$2 folder=$3 count=$4 changes=("${@:5}")
 
 everywhere() {
   for ((me = 0; me < count; me++)); do
-    python3 -B "$here/machine.py" --plan "$plan" --set 'hosts="127.0.1.{}"' "${changes[@]}" --me $me \
+    python3 -B "$here/machine.py" --plan "$plan" --set 'hosts="127.0.1.{}"' --set 'link="lo"' "${changes[@]}" --me $me \
       --programs "$programs" --data "$folder/data$me" --work "$folder/work$me" "${@//%/$me}" &
   done
   wait
@@ -16,6 +16,7 @@ everywhere() {
 
 mkdir -p "$folder"
 trap 'everywhere stop' EXIT
+everywhere stop
 everywhere load
 everywhere play +5
 everywhere pack "$folder/%.txz"

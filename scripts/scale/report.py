@@ -11,6 +11,8 @@ import tarfile
 import tempfile
 from collections import defaultdict
 from collections.abc import Iterable
+from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -49,9 +51,13 @@ def rates(samples: list[Figures], began: float, ended: float) -> Figures:
     if len(inside) < 2:
         return {}
     seconds = inside[-1]["time"] - inside[0]["time"]
-    pairs = list(zip(inside, inside[1:], strict=False))
+    pairs = list(pairwise(inside))
     grown = {name: sum(max(b[name] - a[name], 0) for a, b in pairs if name in a and name in b) / seconds for name in inside[-1]}
     return grown | {name: quantile((one[name] for one in inside), 0.5) for name in sample.GAUGES if name in inside[0]}
+
+
+def steps_of(result: dict[str, Any]) -> list[dict[str, Any]]:
+    return [*result.get("earlier_steps", []), result]
 
 
 class Run:
@@ -62,6 +68,22 @@ class Run:
         machines = [int(path.name) for path in folder.iterdir()]
         self.samples = {machine: self.records(machine, "watch.log") for machine in machines}
         self.metrics = {machine: self.records(machine, "metrics") for machine in machines}
+        self.results = [path for path in folder.glob("*/result.json") if path.stat().st_size]
+        self.began = self.align_steps()
+
+    def align_steps(self) -> list[list[float]]:
+        """Returns when each step began on each load machine, and gives all the first machine's times, since `bench merge` wants no others.
+
+        A step begins late on a machine whose calls of the step before have outlasted the warm-up.
+        """
+        began: list[list[str]] = [[] for _ in self.plan.steps]
+        for path in self.results:
+            result = json.loads(path.read_text())
+            for times, step in zip(began, steps_of(result), strict=True):
+                times.append(step["measurement"]["began"])
+                step["measurement"]["began"] = times[0]
+            path.write_text(json.dumps(result))
+        return [[datetime.fromisoformat(at).timestamp() for at in times] for times in began]
 
     def lines(self, machine: int, name: str) -> list[str]:
         path = self.folder / str(machine) / name
@@ -73,31 +95,33 @@ class Run:
     def said_at(self, machine: int, words: str) -> float | None:
         return next((float(line.split()[0]) for line in self.lines(machine, "drive.log") if words in line), None)
 
+    def due(self, step: int) -> float:
+        return self.start + step * self.plan.step_seconds + self.plan.warm_up
+
     def measured(self, step: int) -> tuple[float, float]:
-        began = self.start + step * self.plan.step_seconds
-        return began + self.plan.warm_up, began + self.plan.step_seconds
+        began = quantile(self.began[step] or [self.due(step)], 0.5)
+        return began, began + self.plan.step_seconds - self.plan.warm_up
 
     def used(self, role: str, began: float, ended: float) -> dict[int, Figures]:
         found = {machine: rates(self.samples.get(machine, []), began, ended) for machine in self.plan.having(role)}
         return {machine: figures | rates(self.metrics[machine], began, ended) for machine, figures in found.items() if figures}
 
     def calls(self, catena: str) -> None:
-        results = [path for path in self.folder.glob("*/result.json") if path.stat().st_size]
-        merged = subprocess.run([catena, "bench", "merge", "--json", *results], stdout=subprocess.PIPE, check=False).stdout
+        merged = subprocess.run([catena, "bench", "merge", "--json", *self.results], stdout=subprocess.PIPE, check=False).stdout
         if not merged:
             return
         report = json.loads(merged)
         probes = [tuple(map(float, line.split())) for machine in self.plan.having("load") for line in self.lines(machine, "hops")]
         rows = []
-        for number, step in enumerate([*report.get("earlier_steps", []), report]):
+        for number, step in enumerate(steps_of(report)):
             began, ended = self.measured(number)
             bare = [took for sent, took in probes if began <= sent < ended]
-            row = {"step": number + 1, "offered": step["offered_per_s"], "applied": float(step["applied_per_s"]), "failed": step["errors"]}
+            row = {"step": number + 1, "late, s": round(max(self.began[number]) - self.due(number)), "offered": round(step["offered_per_s"]), "applied": float(step["applied_per_s"]), "failed": step["errors"]}
             row |= {kind: f"{show(float(call['p50_ms']))}; {show(float(call['p99_ms']))}" for kind, call in step["calls"].items()}
             row["longest"] = float(max(call["max_ms"] for call in step["calls"].values()))
             rows.append(row | {"bare hops": f"{show(quantile(bare, 0.5))}; {show(quantile(bare, 0.99))}", "their longest": quantile(bare, 1)})
         table("Calls: p50; p99, in ms", rows)
-        print(f"\nThe audit of {len(results)} of {len(self.plan.having('load'))} load machines: {report['audit']}")
+        print(f"\nThe audit of {len(self.results)} of {len(self.plan.having('load'))} load machines: {report['audit']}")
 
     def timeline(self) -> None:
         waits: dict[int, list[float]] = defaultdict(list)
@@ -134,7 +158,7 @@ class Run:
         for name, span in spans.items():
             used = list(self.used(role, *span).values())
             columns = [column for column in (used[0] if used else {}) if column in self.samples[self.plan.having(role)[0]][-1] and column != "time"]
-            row = {column: sum(one.get(column, 0) for one in used) / len(used) for column in columns}
+            row: dict[str, Any] = {column: sum(one.get(column, 0) for one in used) / len(used) for column in columns}
             row |= {f"{column}: half; 90%; most": spread(one[column] for one in used) for column in ("stolen", "queued", "work_us")}
             for timer in ("commit", "log_write", "log_sync"):
                 timer += "_duration_seconds"
@@ -145,7 +169,7 @@ class Run:
 
     def verdicts(self) -> None:
         for machine in self.plan.having("check"):
-            print("\n## The check\n", *self.lines(machine, "catena-check.log")[-3:], sep="\n")
+            print("\n## The check\n", *self.lines(machine, "catena-check.log")[-1:], sep="\n")
             print(*(line for line in self.lines(machine, "events.log") if ": exit " in line), sep="\n")
 
 

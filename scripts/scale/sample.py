@@ -20,18 +20,17 @@ def work_us() -> float:
     return 1e6 * min(once() for _ in range(3))
 
 
-def of_machine() -> dict[str, float]:
+def of_machine(link: str) -> dict[str, float]:
     user, nice, system, idle, on_disk, hard, soft, stolen = (int(ticks) / TICK for ticks in (PROC / "stat").read_text().split()[1:9])
     figures = {"busy": user + nice + system + hard + soft, "idle": idle + on_disk, "stolen": stolen}
     links = [line.replace(":", " ").split() for line in (PROC / "net/dev").read_text().splitlines()[2:]]
-    for link in links:
-        if link[0] != "lo":
-            figures |= {f"{link[0]}_bytes_in": int(link[1]), f"{link[0]}_bytes_out": int(link[9]), f"{link[0]}_packets_out": int(link[10])}
+    counts = next(counts for counts in links if counts[0] == link)
+    figures |= {"bytes_in": int(counts[1]), "bytes_out": int(counts[9]), "packets_in": int(counts[2]), "packets_out": int(counts[10])}
     names, values = (line.split()[1:] for line in (PROC / "net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
     tcp = dict(zip(names, map(int, values), strict=True))
     disks = [line.split() for line in (PROC / "diskstats").read_text().splitlines()]
     disk = max(disks, key=lambda columns: int(columns[9]))
-    return figures | {"segments": tcp["OutSegs"], "resent": tcp["RetransSegs"], "disk_bytes": 512 * int(disk[9]), "disk_busy": int(disk[12]) / 1000}
+    return figures | {"resent": tcp["RetransSegs"], "disk_bytes": 512 * int(disk[9]), "disk_busy": int(disk[12]) / 1000}
 
 
 def of_processes(pids: list[int]) -> dict[str, float]:
@@ -47,8 +46,8 @@ def of_processes(pids: list[int]) -> dict[str, float]:
     return figures
 
 
-def take(pids: list[int]) -> dict[str, float]:
-    figures = {"time": time.time()} | of_machine() | of_processes(pids) | {"work_us": work_us()}
+def take(pids: list[int], link: str) -> dict[str, float]:
+    figures = {"time": time.time()} | of_machine(link) | of_processes(pids) | {"work_us": work_us()}
     return {name: round(value, 2) for name, value in figures.items()}
 
 
