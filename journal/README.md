@@ -132,6 +132,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [twelve-machines](twelve-machines.md) | Twelve separate machines. *Superseded in part* |
 | [scale](scale.md) | What broke at each size |
 | [scale-runs](scale-runs.md) | The large runs, against their targets |
+| [separate-machines](separate-machines.md) | Level 3 on separate machines: power cuts, lossy links and the full size |
 
 ## Operating
 

@@ -6,3 +6,54 @@ Every figure of this build so far is from loopback. Each question below was writ
 
 **The question.** Level 3 and the checksums have never met a real loss of power, packets of 1,500 bytes or a lossy way between zones. One machine cannot cut a disk's power under twelve kernels.
 Does this build keep its promises there, and is it as quick as 0.7.0? Twelve storage machines are the fewest with which a zone's chains have a choice of stand-ins.
+
+**The set-up** was [plans/zones.toml](../scripts/scale/plans/zones.toml): twelve machines of 4 cores, 60 shards, TLS and 1.4 GB of players, with a round trip of 4 ms between zones. Three more made Kestrel's shape with 24 clients, and a tenth of the trades were between realms.
+The hosts stole 0.4 to 0.8 cores of the mean machine, and up to 2.2 of the worst. A capped disk took 2,000 operations and 100 MiB a second. Each release ran under its own client. Six runs took 32 core-hours.
+
+**It keeps its promises.** Every run cut the power of a machine, of a zone and of all servers, which drops what was not synced. All 18 audits passed, `catena verify` found equal replicas, and `promisecheck` passed on 1.1 million calls.
+
+**It is as quick as 0.7.0.** These are the trades' p50 and p99 in ms, with the bare hops' in brackets, in the order of the runs. The hops vary as much as the builds do, so no gain is shown.
+
+| Build | 20,000 trades/s | 40,000 trades/s |
+|---|---|---|
+| 7955cc45 | 41; 264 (16; 55) | 69; 582 (18; 58) |
+| 0.7.0 | 38; 281 (18; 118) | 66; 872 (19; 188) |
+| 7955cc45 | 27; 132 (14; 46) | 42; 196 (16; 40) |
+| 7955cc45 with BBR | 58; 1,065 (17; 68) | 116; timed out, and 199,000 calls failed (22; 96) |
+| 0.7.0 | 44; 247 (20; 74) | 104; 1,425 (26; 133) |
+| f62cf32e | 41; 186 (19; 67) | 77; 713 (20; 102) |
+
+The last two runs had capped disks and no loss in their power cuts, at 20,000 trades/s.
+
+| Longest wait | 0.7.0 | f62cf32e |
+|---|---|---|
+| No fault | 0.8 s | 0.6 s |
+| A machine is dark for 6 s | 1.9 s, and no call failed | 1.4 s, and no call failed |
+| A zone is, with a member | 3.7 s, and no call failed | 1.6 s, and no call failed |
+| All servers, for 2 s | Timed out; calls were answered 7 to 9 s after the restart | The same |
+
+Of those 7 to 9 s, a node spends 4 to 6 before it listens, with idle cores. I take that for reading its log through the cap, and did not count the reads.
+
+### Loss on every link is the weak spot
+
+| Loss, at 20,000 trades/s | 0.7.0 | 7955cc45 | With BBR |
+|---|---|---|---|
+| 0.1% | p99 631 ms, no failed call | Timed out; 30,000 calls failed | p99 696 ms, no failed call |
+| 0.1%, and a machine's power cut | 3,300 failed | 83,000 failed | None failed |
+| 0.1%, and a zone's | 103,000 failed | 23,000 failed | 9,100 failed |
+| 1% | Calls time out | 3,000 trades/s were applied | Not run. At 10,000 trades/s none failed |
+
+I had expected a loss to cost a round trip now and then. But `ss` showed streams between nodes with windows of 5 to 17 packets, and 0.3 to 2 MB unsent. That is CUBIC's known limit: about 1.2 packets a round trip, over the root of the loss.
+With 1,448 bytes, 10 ms and 1% it is 1.8 MB/s, and with 0.1% it is 5.6. A node sends 9.5 MB/s here, mostly saves, and each pair of nodes has one stream. So at 0.1% the busiest pair is at its limit, and which build fails there probably depends on where the hot realms fall. Each column is one run.
+
+| Option | Result |
+|---|---|
+| BBR, which ignores such losses | It carried the lossy steps, and failed 265,000 calls in the steps with no loss. [CUBIC stays](scale-runs.md#twelve-machines) |
+| Several streams for a pair, or drafts on a stream of their own | Not built. It would multiply the limit, and keep trades from waiting behind saves |
+
+**What went wrong in the script.** A process shows as a zombie while its other threads still hold its port, so one start failed. And a step begins late if the last one's calls outlast its warm-up, which put the first run's faults into the wrong steps. The report now shows that lateness.
+
+## A thousand machines
+
+**The question.** This design has never run on 1,000 machines, and on 500 calls waited 3 to 10 s when many vanished. The leader's work in a failover has since been cut, but only measured where packets are nearly free and all nodes share a kernel.
+Under load, is the longest wait within 1 s of the calm one when 30 machines vanish, and within 3 s when a quarter do with the leader, with no failed call? The size is the question, so the machines are the smallest there are, and the data is little.

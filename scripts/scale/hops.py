@@ -51,6 +51,13 @@ def serve(plan: Plan, me: int, log: TextIO) -> None:
             beside(relay, plan, port.accept()[0], log)
 
 
+def dial(plan: Plan) -> float:
+    """Returns the milliseconds that a new connection to some storage machine takes, as a stand-in's would."""
+    began = time.time()
+    socket.create_connection((plan.host(random.choice(plan.having("storage"))), plan.hops_port), timeout=10).close()
+    return 1000 * (time.time() - began)
+
+
 def probe(plan: Plan, me: int) -> None:
     """Sends probes along one path through three racks, without waiting for their return."""
     racks: dict[int, list[int]] = {}

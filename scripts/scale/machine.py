@@ -157,7 +157,8 @@ class Machine:
         self.start_servers(program)
 
     def run_and_note(self, line: str, seconds: float = 60) -> None:
-        began, done = time.time(), self.call(line, seconds)
+        # A member has the status at hand, and a node would have to fetch it.
+        began, done = time.time(), self.call(f"{line} --cluster {self.plan.addresses(self.plan.having('member'))}", seconds)
         self.note(f"catena {line}: exit {done.returncode} after {time.time() - began:.1f} s\n{done.stdout}")
 
     def happen(self, event: Event, start: float) -> None:
@@ -176,6 +177,8 @@ class Machine:
                 self.restart(event.argument or self.plan.server)
             case "profile":
                 (self.logs / f"cpu-{event.at:.0f}.pprof").write_bytes(self.get(f"/debug/pprof/profile?seconds={event.argument}"))
+            case "dial":
+                self.note(f"dialed in {hops.dial(self.plan):.1f} ms")
             case "command":
                 self.run_and_note(event.argument)
 
@@ -217,11 +220,15 @@ class Machine:
             if self.plan.feed:
                 self.run_and_note(f"feed --keep {self.plan.feed}")
             return
-        self.spawn_phase("drive")
-        log = self.logs / "drive.log"
-        holds_within(deadline - time.time(), lambda: READY in log.read_text() or not self.pids("drive"))
-        print(log.read_text().splitlines()[-1][:200])
-        sys.exit(READY not in log.read_text())
+        ready = holds_within(deadline - time.time(), self.has_loaded)
+        print((self.logs / "drive.log").read_text().splitlines()[-1][:200])
+        sys.exit(not ready)
+
+    def has_loaded(self) -> bool:
+        """Starts the benchmark again if it has given up. It carries on with its data set."""
+        if not self.pids("drive"):
+            self.spawn_phase("drive")
+        return READY in (self.logs / "drive.log").read_text()
 
     def agree_on_start(self) -> float:
         """Takes `+SECONDS` from the first machine to store it, since the request ID lets only one write apply."""
@@ -246,11 +253,12 @@ class Machine:
             seconds = int(start + plan.seconds - time.time()) - 10
             self.spawn("catena-check", self.command("promisecheck", f"--cluster {self.environment['CATENA_CLUSTER']} --duration {seconds}s --hogs 0 {tls} {plan.check_flags}"))
         sleep_until(start + plan.seconds + 1)
+        deadline = time.time() + plan.end_within
         if self.role == "check":
-            for line in ("status", f"wait --for {plan.end_within // 3}s", "verify"):
-                self.run_and_note(line, plan.end_within // 2)
+            for line in ("status", f"wait --no-whole --for {plan.end_within // 3}s", "verify"):
+                self.run_and_note(line, max(deadline - time.time(), 1))
         if self.role in ("load", "check"):
-            holds_within(start + plan.seconds + plan.end_within - time.time(), lambda: not self.pids("catena*"))
+            holds_within(deadline - time.time(), lambda: not self.pids("catena*"))
             print((self.logs / ("drive.log" if self.role == "load" else "catena-check.log")).read_text().splitlines()[-1][:200])
 
     def pack(self) -> None:

@@ -1,8 +1,9 @@
 """A plan says which machine does what in a run on separate machines, and when. README.md lists its keys."""
-import tomllib
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
+
+import tomllib
 
 ROLES = ("member", "storage", "load", "check")
 
