@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,6 +40,35 @@ func TestAfterConnectNoCallDials(t *testing.T) {
 	_, read := c.Read(t.Context(), NewQuery("p"))
 	if err := errors.Join(small, large, read); err != nil || dials.count.Load() != before {
 		t.Errorf("the calls dialed %d times more than the %d of Connect: %v", dials.count.Load()-before, before, err)
+	}
+}
+
+// pairedDials lets no link be dialed until two are at once.
+type pairedDials struct {
+	countedDials
+	once   sync.Once
+	paired chan struct{}
+}
+
+func (n *pairedDials) Dial(ctx context.Context, address, path string, header http.Header) (net.Conn, error) {
+	if n.count.Add(1) == 2 {
+		n.once.Do(func() { close(n.paired) })
+	}
+	select {
+	case <-n.paired:
+	case <-ctx.Done():
+		n.count.Add(-1)
+	}
+	return n.Network.Dial(ctx, address, path, header)
+}
+
+func TestConnectOpensTheLinksOfALargeClusterSideBySide(t *testing.T) {
+	const nodes = 40
+	f := newFakeCluster(t, nodes, nodes)
+	f.publishEach(func(shard int) []int { return []int{shard} })
+	c := f.client(&Options{Network: &pairedDials{paired: make(chan struct{})}, Timeout: time.Minute})
+	if err := c.Connect(t.Context()); err != nil {
+		t.Fatal(err)
 	}
 }
 

@@ -1,45 +1,56 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"example.com/catena/internal/base/parallel"
 	"example.com/catena/internal/base/sleep"
 )
 
-// connectPeriod is how often Connect looks at a link.
-const connectPeriod = 2 * time.Millisecond
+const (
+	// connectPeriod is how often Connect looks at a link.
+	connectPeriod = 2 * time.Millisecond
+	// connectTurns is the most handshakes that Connect makes one after another.
+	connectTurns = 64
+)
 
-// Connect returns once each link that the map calls for has been open. It opens one at a time, so
-// that many clients which start together do not crowd a node with handshakes.
+// Connect returns once each link that the map calls for has been open. It opens only a small share of them at
+// a time, so that many clients which start together do not crowd a node with handshakes.
 func (d *Dispatcher) Connect(ctx context.Context) error {
 	if _, err := d.AwaitChart(ctx); err != nil {
 		return err
 	}
-	for reached := map[endpoint]bool{}; ; {
-		n := d.linkBeyond(reached)
-		if n == nil {
+	for tried := map[endpoint]bool{}; ; {
+		links := d.linksBeyond(tried)
+		if len(links) == 0 {
 			return context.Cause(d.life)
 		}
-		if err := d.awaitOpen(ctx, n); err != nil {
-			return err
+		// At a deadline, Do's own error would not name the link that has waited longest.
+		errs := make([]error, len(links))
+		ended := parallel.Do(ctx, len(links), (len(links)+connectTurns-1)/connectTurns, func(ctx context.Context, i int) error {
+			errs[i] = d.awaitOpen(ctx, links[i])
+			return errs[i]
+		})
+		if ended != nil {
+			return cmp.Or(cmp.Or(errs...), ended)
 		}
-		reached[n.endpoint] = true
 	}
 }
 
-// linkBeyond returns any link that is not among these, or nil.
-func (d *Dispatcher) linkBeyond(these map[endpoint]bool) *link {
+// linksBeyond returns the links that are not among these, and adds them.
+func (d *Dispatcher) linksBeyond(these map[endpoint]bool) (links []*link) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for to, n := range d.links {
 		if !these[to] {
-			return n
+			these[to], links = true, append(links, n)
 		}
 	}
-	return nil
+	return links
 }
 
 // awaitOpen also returns when a newer map has done away with the link.
