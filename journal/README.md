@@ -25,6 +25,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [python-client](python-client.md) | The client for Python |
 | [csharp-client](csharp-client.md) | The client for .NET |
 | [kubernetes](kubernetes.md) | Manifests, and a probe that paces updates |
+| [ranks-and-indexes](ranks-and-indexes.md) | A tree of counters, and entries beside their records |
 | [batches](batches.md) | Batches and streams for other languages |
 | [reads](reads.md) | Confirmed reads against leases |
 | [scans](scans.md) | Scans that cost what they return |
