@@ -223,21 +223,38 @@ func (f *findings) nodes(racks []Rack) {
 			continue
 		}
 		for _, n := range r.Nodes {
-			byState[n.State] = append(byState[n.State], n)
+			if n.State != cluster.NodeUp || n.SlowCause != "" {
+				byState[n.State] = append(byState[n.State], n)
+			}
 		}
 	}
 	for _, state := range []cluster.NodeState{cluster.NodeDown, cluster.NodeStalled, cluster.NodeSlow} {
-		nodes := byState[state]
-		names := make([]cluster.NodeName, len(nodes))
-		for i, n := range nodes {
-			names[i] = n.Name
-		}
-		if len(nodes) == 1 {
-			f.add(because(fmt.Sprintf("node %s is %s", names[0], state), nodes[0].Problem))
-		} else if len(nodes) > 1 {
-			f.add(fmt.Sprintf("%d nodes are %s: %s", len(nodes), state, Some(names)))
-		}
+		f.nodesThatAre(string(state), byState[state])
 	}
+	f.nodesThatAre("slow but not replaced", byState[cluster.NodeUp])
+}
+
+func (f *findings) nodesThatAre(what string, nodes []*Node) {
+	if len(nodes) == 0 {
+		return
+	}
+	first := nodes[0]
+	if len(nodes) == 1 {
+		f.add(because(fmt.Sprintf("node %s is %s", first.Name, what), first.Problem))
+		return
+	}
+	names := make([]cluster.NodeName, len(nodes))
+	for i, n := range nodes {
+		names[i] = n.Name
+	}
+	finding := fmt.Sprintf("%d nodes are %s: %s", len(nodes), what, Some(names))
+	if first.SlowCause != "" {
+		if first.Rack != "" && !slices.ContainsFunc(nodes, func(n *Node) bool { return n.Rack != first.Rack }) {
+			finding += ", all in rack " + first.Rack
+		}
+		finding += fmt.Sprintf(" (such as %s)", because(string(first.Name), first.Problem))
+	}
+	f.add(finding)
 }
 
 // Obstructed lists the nodes that have an obstacle, the draining ones first.

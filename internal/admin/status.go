@@ -124,7 +124,7 @@ type Node struct {
 	// those that have no chain, or a stand-in in its place. Only a current status knows it.
 	NeededBy int  `json:"needed_by"`
 	Disk     Disk `json:"disk,omitzero"`
-	// SlowCause is set for a slow node, if that is known: "cpu", "loss", "network", "sync" or "read".
+	// SlowCause is set for a node that is slow, or is up and far slower than the best of its peers: "cpu", "loss", "network", "sync" or "read".
 	SlowCause string `json:"slow_cause,omitempty"`
 	// Problem says in plain words why the node is not up or not used.
 	Problem string `json:"problem,omitempty"`

@@ -52,17 +52,18 @@ func (d *Detector) pauseFor(n *Node) time.Duration {
 func (d *Detector) weighStrain(live int) {
 	floor, longest := margin*d.options.SlowFrom, maxBusy*d.options.Stall
 	// queues returns so many times the waits that a share of the nodes have, if those count as slow.
-	queues := func(times time.Duration, share int, waits func(*Node) peak) time.Duration {
-		if need := d.need(max(live/share, d.cluster.Tolerated), floor, waits); need > floor {
+	queues := func(need func(int, time.Duration, func(*Node) peak) time.Duration, times time.Duration, share int, waits func(*Node) peak) time.Duration {
+		if need := need(max(live/share, d.cluster.Tolerated), floor, waits); need > floor {
 			return min(need/margin*times, longest)
 		}
 		return 0
 	}
 	commits := func(n *Node) peak { return n.commitWaits }
-	d.strain, d.strainPause = queues(margin*margin, 3, commits), queues(2*margin, 2, commits)
+	// A slow rack must not pass for the strain that would excuse it.
+	d.strain, d.strainPause = queues(d.sharedNeed, margin*margin, 3, commits), queues(d.need, 2*margin, 2, commits)
 	d.usualTrips = d.need(max(live/2, d.cluster.Tolerated), d.options.SlowFrom, func(n *Node) peak { return n.trips })
 	d.diskStrain = max(
-		queues(margin*margin, 3, func(n *Node) peak { return n.diskQueues }),
+		queues(d.need, margin*margin, 3, func(n *Node) peak { return n.diskQueues }),
 		d.need(max(live/3, d.cluster.Tolerated), d.options.leastStall, func(n *Node) peak { return n.stalls }),
 	)
 }

@@ -73,7 +73,7 @@ func (d *Detector) Register(n *Node, run cluster.RunID, rack string) {
 			d.strike(n, 0)
 		}
 		n.health, n.cuts, n.stuck, n.closed, n.failed, n.late = cluster.Health{}, nil, nil, true, false, peak{}
-		n.checks, n.hearsay = nil, nil
+		n.checks, n.hearsay, n.drag, n.benchedTill = nil, nil, nil, 0
 	}
 	d.hear(n)
 	n.peer.Run, n.rack, n.registered = run, rack, true
@@ -96,6 +96,7 @@ func (d *Detector) Heartbeat(n *Node, h cluster.Health) {
 		d.notePace(n)
 		d.weighOutlier(n)
 		d.weighLag(n)
+		d.weighDrag(n)
 	}
 	d.Judge(n)
 }

@@ -60,6 +60,7 @@ type pace struct {
 	suspects [cluster.Gauges]bool
 	illAt    time.Duration
 	cause    *Cause
+	drag     *drag
 }
 
 // Cause says why a node is slow.
@@ -99,6 +100,9 @@ func (d *Detector) notePace(n *Node) {
 		}
 		// Every peer gets the time to tell of the same trouble.
 		if n.overAt = cmp.Or(n.overAt, d.now); n.slow || d.now-n.overAt >= d.heartbeatEvery() {
+			if !n.slow {
+				d.bench(n)
+			}
 			n.slow, n.suspects[g], n.illAt = true, true, d.now
 		}
 		return
@@ -107,7 +111,7 @@ func (d *Detector) notePace(n *Node) {
 	if n.State == Stalled {
 		n.illAt = d.now
 	}
-	if n.slow && n.State.InContact() && d.now-max(n.illAt, n.steadyAt) >= wellFor {
+	if n.slow && n.State.InContact() && d.now-max(n.illAt, n.steadyAt) >= wellFor && d.now >= n.benchedTill {
 		n.slow, n.suspects, n.cause = false, [cluster.Gauges]bool{}, nil
 	}
 }
@@ -131,7 +135,10 @@ func (d *Detector) ails(n *Node, g cluster.Gauge, r cluster.Range) bool {
 	}
 	peers, comparable := d.peersReading(n, g)
 	limit := max(floor, margin*peers)
-	if !comparable || own <= limit || g != cluster.Loss && d.rackShares(n, g, limit) {
+	if g == cluster.Trip && d.beyondRelief(n) {
+		limit = max(floor, lagMargin*peers)
+	}
+	if !comparable || own <= limit || g != cluster.Loss && d.rackShares(n, g, limit) && !d.canSpareRack(n, g) {
 		return false
 	}
 	n.cause = &Cause{Gauge: g, Own: float64(r.Most), Peers: peers}
@@ -161,13 +168,21 @@ func (d *Detector) ownSlowFrom(n *Node, g cluster.Gauge) time.Duration {
 }
 
 // peersReading returns what two thirds of n's peers stay under, if enough of them have a reading.
+// Those of its own rack may share its trouble, so they count only if there are too few others.
 func (d *Detector) peersReading(n *Node, g cluster.Gauge) (reading float64, ok bool) {
+	if reading, ok = d.readingAmong(n, g, false); ok {
+		return reading, true
+	}
+	return d.readingAmong(n, g, true)
+}
+
+func (d *Detector) readingAmong(n *Node, g cluster.Gauge, mates bool) (reading float64, ok bool) {
 	var readings []float64
 	for peer := range d.sample(n) {
 		if len(readings) == mostPeers {
 			break
 		}
-		if r := peer.reading(g); r.Known && d.worksAsMuch(peer, n, g) {
+		if r := peer.reading(g); r.Known && (mates || peer.rack != n.rack) && d.worksAsMuch(peer, n, g) {
 			readings = append(readings, max(float64(r.Most), peer.lasting[g].left(d.now)))
 		}
 	}
@@ -194,20 +209,6 @@ func (d *Detector) sample(n *Node) func(func(*Node) bool) {
 			}
 		}
 	}
-}
-
-// rackShares reports whether most other nodes of n's rack are over the limit too. The rack may
-// be far away by design, and its copies would otherwise end up in fewer racks. No design explains lost packets.
-func (d *Detector) rackShares(n *Node, g cluster.Gauge, limit float64) bool {
-	mates, over := 0, 0
-	for _, o := range d.nodes {
-		if r := o.reading(g); o != n && o.rack == n.rack && r.Known {
-			if mates++; float64(r.Most) > wellShare*limit {
-				over++
-			}
-		}
-	}
-	return 2*over > mates
 }
 
 // suspect has a node that lost its chains show that it is quick, which it would seem to be without them.

@@ -75,11 +75,17 @@ func whySlow(c *detect.Cause) string {
 	if c.WithRack {
 		return fmt.Sprintf("it loses %.1f%% of its packets, and the heartbeats of its rack keep coming late", 100*c.Own)
 	}
+	return compareWith("its peers", c)
+}
+
+func whyDrags(c *detect.Cause) string { return compareWith("the best third of its peers", c) }
+
+func compareWith(peers string, c *detect.Cause) string {
 	if c.Gauge == cluster.Loss {
-		return fmt.Sprintf("it loses %.1f%% of its packets, and its peers at most %.1f%%", 100*c.Own, 100*c.Peers)
+		return fmt.Sprintf("it loses %.1f%% of its packets, and %s at most %.1f%%", 100*c.Own, peers, 100*c.Peers)
 	}
 	what := [...]string{
 		cluster.Lag: "its waits for a CPU", cluster.Trip: "its round trips to other nodes", cluster.Sync: "its disk's syncs", cluster.Read: "its disk's reads",
 	}[c.Gauge]
-	return fmt.Sprintf("%s take %v, and its peers' at most %v", what, rounded(c.Own), rounded(c.Peers))
+	return fmt.Sprintf("%s take %v, and those of %s at most %v", what, rounded(c.Own), peers, rounded(c.Peers))
 }

@@ -123,7 +123,6 @@ func TestNobodyIsToBlameFor(t *testing.T) {
 			w.run(time.Second)
 			setPace(paceOf(cluster.Read, 0.12), w.machines[0])
 		},
-		"a distant rack": func(w *world) { setPace(paceOf(cluster.Trip, 0.03), w.rack("rack1")...) },
 		"a delay that nobody would notice": func(w *world) {
 			setPace(paceOf(cluster.Sync, 0.009), w.machines[0])
 		},

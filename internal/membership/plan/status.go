@@ -68,7 +68,7 @@ type NodeInfo struct {
 	Why string `json:"why,omitempty"`
 	// Obstacle says why its drain does not end, or why it is not given its share.
 	Obstacle string `json:"obstacle,omitempty"`
-	// SlowCause names the gauge by which a slow node was found so, if there is one.
+	// SlowCause names the gauge by which the node is far slower than its peers, whether or not it has lost its places for that.
 	SlowCause string `json:"slow_cause,omitempty"`
 	// Knows is the highest level of its program, and Level the one that it has in force, if it is in contact.
 	Knows, Level release.Level `json:",omitzero"`
@@ -93,6 +93,9 @@ func (j *Status) AppendNode(infos []NodeInfo, name cluster.NodeName) []NodeInfo 
 		return infos
 	}
 	info := NodeInfo{NodeRecord: *record, Replicas: n.load.members, Why: j.why(n), Obstacle: j.obstacle(n), SlowCause: n.slowCause(), Disk: n.disk}
+	if c := j.detector.Drag(n.health); c != nil {
+		info.SlowCause = c.Gauge.String()
+	}
 	if !n.gone() {
 		info.NeededBy = len(j.needing(n))
 	}
@@ -122,12 +125,16 @@ func (j *Status) why(n *node) string {
 		return "it is being drained"
 	case n.record.Draining:
 		return "it is drained, and can be removed"
+	case n.is(detect.Slow) && j.detector.BenchedFor(n.health) > 0:
+		return fmt.Sprintf("it keeps falling behind, and is not tried again for %v unless it restarts: %s", j.detector.BenchedFor(n.health).Round(time.Second), whySlow(n.health.Cause()))
 	case n.is(detect.Slow):
 		return whySlow(n.health.Cause())
 	case n.health.Held && n.health.Unproven():
 		return "its disk has stalled, and it joins no chain until that is quick again"
 	case n.health.Held:
 		return fmt.Sprintf("it has failed lately, and joins no chain for %v", j.detector.HeldFor(n.health).Round(100*time.Millisecond))
+	case j.detector.Drag(n.health) != nil:
+		return whyDrags(j.detector.Drag(n.health))
 	case n.hasSlowLink():
 		return n.whySlowLink()
 	case n.lowOnRoom():
