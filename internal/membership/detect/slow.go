@@ -111,9 +111,17 @@ func (d *Detector) notePace(n *Node) {
 	if n.State == Stalled {
 		n.illAt = d.now
 	}
-	if n.slow && n.State.InContact() && d.now-max(n.illAt, n.steadyAt) >= wellFor && d.now >= n.benchedTill {
+	if n.slow && n.State.InContact() && d.now-max(n.illAt, n.steadyAt) >= n.trialTime() && d.now >= n.benchedTill {
 		n.slow, n.suspects, n.cause = false, [cluster.Gauges]bool{}, nil
 	}
+}
+
+// trialTime is how long a slow node must not ail. That is longer if it is as slow as ever, and only its peers have become so too.
+func (n *Node) trialTime() time.Duration {
+	if c := n.cause; c != nil && !c.WithRack && float64(n.reading(c.Gauge).Least) > wellShare*c.Own {
+		return overloadMemory
+	}
+	return wellFor
 }
 
 // ails reports whether r makes n slow or keeps it so, and notes the cause.
@@ -177,12 +185,18 @@ func (d *Detector) peersReading(n *Node, g cluster.Gauge) (reading float64, ok b
 }
 
 func (d *Detector) readingAmong(n *Node, g cluster.Gauge, mates bool) (reading float64, ok bool) {
+	// A node that has been found slow has no load that it could have passed on.
+	onTrial := n.suspects[g] && n.cause != nil
 	var readings []float64
 	for peer := range d.sample(n) {
 		if len(readings) == mostPeers {
 			break
 		}
-		if r := peer.reading(g); r.Known && (mates || peer.rack != n.rack) && d.worksAsMuch(peer, n, g) {
+		switch r := peer.reading(g); {
+		case !r.Known || !mates && peer.rack == n.rack || !d.worksAsMuch(peer, n, g):
+		case onTrial:
+			readings = append(readings, float64(r.Most))
+		default:
 			readings = append(readings, max(float64(r.Most), peer.lasting[g].left(d.now)))
 		}
 	}

@@ -43,6 +43,23 @@ func TestASlowRackLeavesItsChainsUntilItIsWell(t *testing.T) {
 	}
 }
 
+func TestASlowRackReturnsOnlyIfTheOthersStayAsSlow(t *testing.T) {
+	t.Parallel()
+	w, slow := pacedWorld(t, 12, 4, 24, Options{}), paceOf(cluster.Sync, 0.04)
+	rack := w.rack("rack1")
+	setPace(slow, rack...)
+	w.run(2 * time.Second)
+	w.changes = nil
+	setPace(slow, w.machines...)
+	w.run(2 * time.Second)
+	setPace(quick, w.machines...)
+	setPace(slow, rack...)
+	w.run(20 * time.Second)
+	w.want(w.epochs() == 0 && w.inNoChain(rack), "%d epochs for a passing delay of the others", w.epochs())
+	setPace(slow, w.machines...)
+	w.awaitWhole(15 * time.Second)
+}
+
 func TestWhatNothingCanReplaceKeepsItsPlacesAndIsNamed(t *testing.T) {
 	onFullCores := func(g cluster.Gauge, reading float32) *cluster.Pace {
 		p := paceOf(g, reading)
