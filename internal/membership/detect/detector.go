@@ -29,6 +29,8 @@ type Detector struct {
 
 	nodes  []*Node
 	byName map[cluster.NodeName]*Node
+	// stride is the step by which nodes is sampled.
+	stride int
 	// probes lists the nodes to ask for a heartbeat.
 	probes []*Node
 	// cutsStand is set while more than a few live nodes are parted by cuts that are not mended.
@@ -57,6 +59,7 @@ func (d *Detector) Advance(now time.Duration) time.Duration {
 func (d *Detector) Add(name cluster.NodeName) *Node {
 	n := &Node{peer: cluster.Peer{Node: name}, index: len(d.nodes)}
 	d.nodes, d.byName[name] = append(d.nodes, n), n
+	d.stride = strideFor(len(d.nodes))
 	return n
 }
 

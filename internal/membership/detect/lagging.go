@@ -13,8 +13,9 @@ import (
 const (
 	// lagMargin is how many times its peers' worst round trip a node may take without lagging.
 	lagMargin = 2
-	// reliefTime is how long a node has to recover once it does less.
-	reliefTime = 5 * time.Second
+	// A node that does less has reliefTime to recover, and in a strained cluster reliefStrains times the wait that this explains.
+	reliefTime    = 5 * time.Second
+	reliefStrains = 10
 	// lastingLag is a round trip with which a commit takes about as long as a failover. Only a
 	// node that shows one after it has lost its places will still lag when it has them back.
 	lastingLag = 50 * time.Millisecond
@@ -47,7 +48,7 @@ func (n *Node) Overworked() bool { return n.overworked.holds }
 // beyondRelief reports whether n's queues have stayed far longer than its peers' although it has had the time to
 // give its clients up. The cluster's strain is then not their cause.
 func (d *Detector) beyondRelief(n *Node) bool {
-	return n.Overworked() && n.queuedAt != 0 && d.now-n.queuedAt >= reliefTime
+	return n.Overworked() && n.queuedAt != 0 && d.now-n.queuedAt >= max(reliefTime, reliefStrains*d.strain)
 }
 
 // BenchedFor returns for how much longer n stays slow, however well it looks.

@@ -2,6 +2,8 @@ package detect
 
 import (
 	"cmp"
+	"math"
+	"math/big"
 	"slices"
 	"time"
 
@@ -143,7 +145,8 @@ func (d *Detector) ails(n *Node, g cluster.Gauge, r cluster.Range) bool {
 	}
 	peers, comparable := d.peersReading(n, g)
 	limit := max(floor, margin*peers)
-	if g == cluster.Trip && d.beyondRelief(n) {
+	// Its work would only queue elsewhere, unless the peers are quick.
+	if g == cluster.Trip && d.beyondRelief(n) && peers < lastingLag.Seconds() {
 		limit = max(floor, lagMargin*peers)
 	}
 	if !comparable || own <= limit || g != cluster.Loss && d.rackShares(n, g, limit) && !d.canSpareRack(n, g) {
@@ -176,29 +179,32 @@ func (d *Detector) ownSlowFrom(n *Node, g cluster.Gauge) time.Duration {
 }
 
 // peersReading returns what two thirds of n's peers stay under, if enough of them have a reading.
-// Those of its own rack may share its trouble, so they count only if there are too few others.
+// Those of its own rack may share its trouble, so they count only if the others are all of one rack.
 func (d *Detector) peersReading(n *Node, g cluster.Gauge) (reading float64, ok bool) {
-	if reading, ok = d.readingAmong(n, g, false); ok {
-		return reading, true
-	}
-	return d.readingAmong(n, g, true)
-}
-
-func (d *Detector) readingAmong(n *Node, g cluster.Gauge, mates bool) (reading float64, ok bool) {
 	// A node that has been found slow has no load that it could have passed on.
 	onTrial := n.suspects[g] && n.cause != nil
-	var readings []float64
+	var readings, mates []float64
+	racks := map[string]bool{}
 	for peer := range d.sample(n) {
-		if len(readings) == mostPeers {
+		if len(readings)+len(mates) == mostPeers {
 			break
 		}
-		switch r := peer.reading(g); {
-		case !r.Known || !mates && peer.rack == n.rack || !d.worksAsMuch(peer, n, g):
-		case onTrial:
-			readings = append(readings, float64(r.Most))
-		default:
-			readings = append(readings, max(float64(r.Most), peer.lasting[g].left(d.now)))
+		r := peer.reading(g)
+		if !r.Known || !d.worksAsMuch(peer, n, g) {
+			continue
 		}
+		worst := float64(r.Most)
+		if !onTrial {
+			worst = max(worst, peer.lasting[g].left(d.now))
+		}
+		if peer.rack == n.rack {
+			mates = append(mates, worst)
+		} else {
+			readings, racks[peer.rack] = append(readings, worst), true
+		}
+	}
+	if len(racks) < 2 {
+		readings = append(readings, mates...)
 	}
 	if len(readings) < leastPeers {
 		return 0, false
@@ -214,15 +220,24 @@ func (d *Detector) worksAsMuch(peer, n *Node, g cluster.Gauge) bool {
 	})
 }
 
-// sample yields other nodes than n. Those that were added together may share a rack, so a large cluster is sampled evenly.
+// sample yields other nodes than n. Those that were added together may share a rack, so any first few are spread over all.
 func (d *Detector) sample(n *Node) func(func(*Node) bool) {
 	return func(yield func(*Node) bool) {
 		for i := 1; i < min(len(d.nodes), searchFor); i++ {
-			if !yield(d.nodes[(n.index+i*max(len(d.nodes)/searchFor, 1))%len(d.nodes)]) {
+			if !yield(d.nodes[(n.index+i*d.stride)%len(d.nodes)]) {
 				return
 			}
 		}
 	}
+}
+
+// strideFor returns a step that visits all of so many places, and leaves no large gap on the way.
+func strideFor(places int) int {
+	stride := big.NewInt(int64(float64(places) / math.Phi))
+	for one := big.NewInt(1); new(big.Int).GCD(nil, nil, stride, big.NewInt(int64(places))).Cmp(one) != 0; {
+		stride.Add(stride, one)
+	}
+	return int(stride.Int64())
 }
 
 // suspect has a node that lost its chains show that it is quick, which it would seem to be without them.

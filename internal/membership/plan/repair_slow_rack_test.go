@@ -130,3 +130,29 @@ func TestAnOverloadThatSomeFeelThreeTimesAsMuchEvictsNobody(t *testing.T) {
 	w.run(30 * time.Second)
 	w.want(w.epochs() == 0, "%d epochs", w.epochs())
 }
+
+// The figures are those of machines that all lost packets.
+func TestTheBusiestNodeOfAnOverloadedNetworkKeepsItsPlaces(t *testing.T) {
+	w := pacedWorld(t, 12, 3, 24, Options{})
+	queued := paceOf(cluster.Trip, 0.03)
+	queued.Of[cluster.Trip].Most = 0.8
+	setPace(queued, w.machines...)
+	w.run(time.Second)
+	setPace(paceOf(cluster.Trip, 2.5), w.machines[0])
+	w.run(30 * time.Second)
+	w.want(w.places(w.machines[0]) > 0, "it was replaced")
+}
+
+func TestASlowRackIsFoundAmongNodesThatCameRackByRack(t *testing.T) {
+	t.Parallel()
+	const nodes = 160
+	w := emptyWorld(t, nodes, Options{FirstNodes: nodes})
+	for i := range nodes {
+		w.add(fmt.Sprint("rack", 4*i/nodes))
+	}
+	setPace(quick, w.machines...)
+	w.awaitWhole(5 * time.Second)
+	rack := w.rack("rack1")
+	setPace(paceOf(cluster.Sync, 0.04), rack...)
+	w.await(time.Second, "it is replaced", func() bool { return w.inNoChain(rack) })
+}
