@@ -3,7 +3,6 @@ package detect
 import (
 	"cmp"
 	"math"
-	"math/big"
 	"slices"
 	"time"
 
@@ -233,11 +232,15 @@ func (d *Detector) sample(n *Node) func(func(*Node) bool) {
 
 // strideFor returns a step that visits all of so many places, and leaves no large gap on the way.
 func strideFor(places int) int {
-	stride := big.NewInt(int64(float64(places) / math.Phi))
-	for one := big.NewInt(1); new(big.Int).GCD(nil, nil, stride, big.NewInt(int64(places))).Cmp(one) != 0; {
-		stride.Add(stride, one)
+	for stride := int(float64(places) / math.Phi); ; stride++ {
+		divisor, rest := places, stride
+		for rest != 0 {
+			divisor, rest = rest, divisor%rest
+		}
+		if divisor == 1 {
+			return stride
+		}
 	}
-	return int(stride.Int64())
 }
 
 // suspect has a node that lost its chains show that it is quick, which it would seem to be without them.
