@@ -29,7 +29,10 @@ Fixes marked (3) need `catena upgrade`, which gives level 3.
 ### Doubled writes and wrong answers
 
 - **After any forced recovery, a shard learns which of its lost commits other shards have applied.** An update could pay a second guest, a resolve could cancel a commit whose guest was paid, and a new name could be `TOO_OLD`. Until that check has ended, the shard's updates, resolves, commits over several partitions, backups and moves wait, and the status says for which shard. A check that may have missed a guest also goes by the clock, as 0.7.0 did, and a whole export gives that rule to every shard of its target. So do a standby, a restore and a copy from before such a check has ended (3).
-- A thaw, a refill or an import could bring back an earlier use of a name, and so let a later one that was lost pay its guest again (3). So could the end of a resolve or a refusal with a short keep (3).
+- A thaw, a refill, an import, a resolve or the copy of a partition can no longer let a reused name pay its guest twice, also before `catena upgrade`. Erasing an earlier use of a name no longer lets a later, lost one run again.
+- A guest that is imported or copied back after its home's forced recovery now keeps the home from running or cancelling its commits (3).
+- The import of a whole export reaches isolated partitions, and partitions without keys. Their expired IDs could run again in a longer `--id-window`.
+- Formats: a backup's manifest may have `checked_ms`. A whole export may end with up to three lines that hold for all partitions. `catena status --json` has `forced` for a shard that has had a forced recovery.
 - A late repeat that asked for a longer keep could apply again, and one from a fast clock could get the outcome of the name's next use.
 - A retry with an expiring ID could apply again after an export and import. In an import or a copy, an applied outcome now replaces a refusal of the same ID.
 - A credit could pass an acknowledged one, and leave its key with another version than the last commit had returned.

@@ -15,7 +15,7 @@ The manual had about 77,000 words in 39 pages of one folder. A model that review
 
 So the manual is shorter mostly because text has moved. The notes beside the code keep their old, dense wording, with a few terms defined at the top and the worst phrases mended. In them a *member* of a chain is still a replica, as it is in the code. In the manual a member is only a process of the membership service.
 
-The guarantees were reworded sentence by sentence, and lost no exception. Those that only old releases cause are on the page on upgrades. The lists of fixes went from the changelog to [the release notes](release-notes.md), and the runs of 0.6.0 to [an entry of their own](figures-of-0.6.0.md).
+The guarantees were reworded sentence by sentence, and the rewording dropped no exception. Those that only old releases cause are on the page on upgrades. The lists of fixes went from the changelog to [the release notes](release-notes.md), and the runs of 0.6.0 to [an entry of their own](figures-of-0.6.0.md).
 
 ## What keeps it true
 
