@@ -61,7 +61,8 @@ func (s *Server) ServeClient(w http.ResponseWriter, r *http.Request, maps Maps) 
 
 // newSender has no limit of its own: see Client.Behind.
 func (s *Server) newSender(c *Client) *transport.Sender {
-	return transport.NewSenderIn(s.node.Rounds, rounds.ToAnswer, math.MaxInt, transport.WritingLayers(c.conn).With(c)).Charge(&s.node.Ledger.Reads)
+	sender := transport.NewSenderIn(s.node.Rounds, rounds.ToAnswer, math.MaxInt, transport.WritingLayers(c.conn).With(c))
+	return sender.Charge(&s.node.Ledger.Reads).ExpectLarge(!c.wantsShort)
 }
 
 // submit queues a frame by the kind of its first call.

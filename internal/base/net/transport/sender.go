@@ -80,6 +80,12 @@ func (s *Sender) Charge(account *ledger.Account) *Sender {
 	return s
 }
 
+// ExpectLarge says whether frames will be large, before the first of them shows it. It must come before any frame.
+func (s *Sender) ExpectLarge(large bool) *Sender {
+	s.wide = large
+	return s
+}
+
 // Close drops the queued frames, and refuses further ones. Run must have returned, and the stream of Start must be closed.
 func (s *Sender) Close() {
 	s.limit.Store(0)
