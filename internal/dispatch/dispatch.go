@@ -98,6 +98,7 @@ func New(options Options) *Dispatcher {
 func (d *Dispatcher) Close() {
 	d.closing.Do(func() {
 		d.stop(ErrClosed)
+		d.watcher.stop()
 		d.running.Wait()
 		d.poller.http.CloseIdleConnections()
 	})

@@ -27,7 +27,9 @@ type lane struct {
 	link    *link // nil while the shard has no member
 	waiting waiting
 	sent    attempts
-	aside   aside
+	// Those two begin here, so that a lone call waits for no further memory.
+	firstWaiting, firstSent [2]*Call
+	aside                   aside
 	// shed has the calls that the next tick ends.
 	shed []*Call
 	flow flow

@@ -43,9 +43,11 @@ type link struct {
 	// holders are the lanes that send here. The client's mutex guards it.
 	holders []*lane
 
-	mu      sync.Mutex
-	ready   []*lane
-	started bool
+	mu    sync.Mutex
+	ready []*lane
+	// firstReady is the first space of ready and of the writer's spare.
+	firstReady [2][2]*lane
+	started    bool
 	// hangUp is nil without a connection.
 	hangUp func(error)
 
@@ -81,6 +83,7 @@ var errSilent = fmt.Errorf("the node was silent for %v: %w", silenceLimit, os.Er
 
 func newLink(d *Dispatcher, to endpoint) *link {
 	n := &link{endpoint: to, owner: d, wake: wake.New()}
+	n.ready, n.writer.spare = n.firstReady[0][:0], n.firstReady[1][:0]
 	n.life, n.end = context.WithCancel(d.life)
 	return n
 }

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -29,8 +30,9 @@ type poller struct {
 	// informants maps addresses to *informant.
 	informants sync.Map
 
-	// decoding lets one answer be decoded at a time.
+	// decoding lets one answer be decoded at a time, and guards learned. That is the last one, if it was short.
 	decoding sync.Mutex
+	learned  []byte
 
 	mu sync.Mutex
 	search
@@ -87,6 +89,8 @@ const (
 
 	maxPolls   = 16
 	maxMapSize = 256 << 20
+	// mostLearned has room for an answer with no change.
+	mostLearned = 2 << 10
 )
 
 // worry sums up the lanes that wait too long. The zero value is no trouble.
@@ -286,6 +290,10 @@ func (p *poller) poll(ctx context.Context, address string, id cluster.ID, inform
 	}
 	p.decoding.Lock()
 	defer p.decoding.Unlock()
+	// While calls are merely slow, every poll brings the same.
+	if len(body) > 0 && bytes.Equal(body, p.learned) {
+		return false, nil
+	}
 	// After a large failure the polls in progress all bring the same megabytes.
 	if now := p.owner.routes.Load(); now != nil && (known == nil || now.chart != known.chart) && cluster.PeekVersion(body) <= now.chart.Version {
 		return false, nil
@@ -295,6 +303,8 @@ func (p *poller) poll(ctx context.Context, address string, id cluster.ID, inform
 		return false, fmt.Errorf("the answer is not a Catena map: %w", err)
 	}
 	redirected := p.owner.redirected.Load()
-	err = p.owner.learn(&delta)
+	if err = p.owner.learn(&delta); err == nil && len(body) <= mostLearned {
+		p.learned = body
+	}
 	return p.owner.redirected.Load() != redirected, err
 }

@@ -168,6 +168,8 @@ func (d *Dispatcher) addLanes(r *routes) {
 	least := min(max(allRoom/len(r.chart.Shards), frameTarget), maxInFlight)
 	for i := len(r.lanes); i < len(r.chart.Shards)*r.perShard; i++ {
 		l := &lane{owner: d, shard: cluster.ShardID(i / r.perShard), index: uint64(i)}
+		l.waiting.arrived.BeginIn(l.firstWaiting[:])
+		l.sent.recent.BeginIn(l.firstSent[:])
 		if l.flow = newFlow(least); i%r.perShard == int(largeWrites) {
 			l.flow = newFlow(8 * least)
 		}

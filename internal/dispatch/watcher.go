@@ -15,6 +15,9 @@ import (
 // Lanes say when they next need a tick: after worryAfter while all is well.
 type watcher struct {
 	owner *Dispatcher
+	// ticking guards lanes, which are those to visit, and sweepAt.
+	ticking sync.Mutex
+	lanes   []*lane
 	// sweepAt is when the lanes next look at every call.
 	sweepAt instant
 	// dueAt is when timer fires, or never. Both change under mu.
@@ -47,9 +50,15 @@ const (
 )
 
 func (w *watcher) start(owner *Dispatcher) {
-	w.owner, w.timer = owner, time.NewTimer(never)
+	w.owner, w.timer = owner, time.AfterFunc(never, w.fire)
 	w.dueAt.Store(int64(never))
-	owner.running.Go(w.run)
+}
+
+// stop follows the end of the client's life, and waits for a tick that is under way.
+func (w *watcher) stop() {
+	w.ticking.Lock()
+	defer w.ticking.Unlock()
+	w.timer.Stop()
 }
 
 func (w *watcher) add(l *lane) {
@@ -78,14 +87,12 @@ func (w *watcher) tickAt(at, now instant) {
 	}
 }
 
-func (w *watcher) run() {
-	defer w.timer.Stop()
-	for lanes := []*lane(nil); ; lanes = w.tick(lanes) {
-		select {
-		case <-w.timer.C:
-		case <-w.owner.life.Done():
-			return
-		}
+// fire gets a goroutine whose stack is in the cache, which one that had waited since the last tick would not be.
+func (w *watcher) fire() {
+	w.ticking.Lock()
+	defer w.ticking.Unlock()
+	if w.owner.life.Err() == nil {
+		w.lanes = w.tick(w.lanes)
 	}
 }
 

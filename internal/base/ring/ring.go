@@ -8,6 +8,9 @@ type Queue[T any] struct {
 	front, count int
 }
 
+// BeginIn gives an empty queue its first space, whose length is a power of two. Space in the queue's owner is fetched with that.
+func (q *Queue[T]) BeginIn(space []T) { q.ring = space }
+
 // Len counts the values.
 func (q *Queue[T]) Len() int { return q.count }
 

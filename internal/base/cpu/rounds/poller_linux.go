@@ -21,10 +21,10 @@ import (
 type poller struct {
 	// idle holds the bell, the clock, and sockets, which holds the watched sockets.
 	idle, sockets, bell, clock int
-	// seated is for the loops that wait in the kernel. It holds their own bell, and sockets too.
+	// seated is for the loops that wait in the kernel. It holds their own bell, and can hold sockets too.
 	seated, seatedBell int
 	// These say which of the two hear the sockets. The pool's lock guards them.
-	idleHeeds, seatedHeeds bool
+	idleHeeds, seatedHeeds heeding
 	// file owns idle.
 	file *os.File
 	raw  syscall.RawConn
@@ -42,8 +42,8 @@ type watcher struct {
 }
 
 func newPoller() (*poller, error) {
-	p := &poller{watchers: []watcher{}, idleHeeds: true}
-	var errs [13]error
+	p := &poller{watchers: []watcher{}, idleHeeds: heeding{heeds: true, holds: true}}
+	var errs [12]error
 	p.idle, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.sockets, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.bell, errs[2] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
@@ -57,7 +57,6 @@ func newPoller() (*poller, error) {
 	p.seated, errs[9] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.seatedBell, errs[10] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	errs[11] = unix.EpollCtl(p.seated, unix.EPOLL_CTL_ADD, p.seatedBell, edge(called))
-	errs[12] = unix.EpollCtl(p.seated, unix.EPOLL_CTL_ADD, p.sockets, &unix.EpollEvent{})
 	if err := errors.Join(errs[:]...); err != nil {
 		p.close()
 		return nil, fmt.Errorf("set up the node's loops: %w", err)
@@ -155,21 +154,40 @@ func (p *poller) setClock(after time.Duration) {
 	must(unix.TimerfdSettime(p.clock, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(after))}, nil))
 }
 
-// heedSockets says whether bytes that arrive are to wake an idle loop, and whether a seated one.
-func (p *poller) heedSockets(idle, seated bool) {
-	p.heed(p.idle, &p.idleHeeds, idle)
-	p.heed(p.seated, &p.seatedHeeds, seated)
+// heeding is whether an epoll holds that of the sockets, and whether it hears it.
+type heeding struct {
+	holds, heeds bool
+	deafSince    time.Time
 }
 
-func (p *poller) heed(epoll int, heeds *bool, heed bool) {
-	if heed == *heeds {
-		return
+// Each packet takes the lock of every epoll that holds the sockets, even a deaf one, on whichever core it arrives.
+// But to take them in again the kernel visits them all. So an epoll lets go of them once it has been deaf for this long.
+const longDeaf = 2 * time.Second
+
+// heedSockets says whether bytes that arrive are to wake an idle loop, and whether a seated one.
+func (p *poller) heedSockets(idle, seated bool, now time.Time) {
+	p.heed(p.idle, &p.idleHeeds, idle, now)
+	p.heed(p.seated, &p.seatedHeeds, seated, now)
+}
+
+func (p *poller) heed(epoll int, h *heeding, heed bool, now time.Time) {
+	switch {
+	case heed && !h.holds:
+		// If the kernel lacks the memory, the clock begins a round, which tries again.
+		if h.holds = unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, p.sockets, edge(heard)) == nil; !h.holds {
+			p.setClock(longestPeriod)
+		}
+		h.heeds = h.holds
+	case heed && !h.heeds:
+		must(unix.EpollCtl(epoll, unix.EPOLL_CTL_MOD, p.sockets, edge(heard)))
+		h.heeds = true
+	case !heed && h.heeds:
+		must(unix.EpollCtl(epoll, unix.EPOLL_CTL_MOD, p.sockets, &unix.EpollEvent{}))
+		h.heeds, h.deafSince = false, now
+	case !heed && h.holds && now.Sub(h.deafSince) >= longDeaf:
+		must(unix.EpollCtl(epoll, unix.EPOLL_CTL_DEL, p.sockets, nil))
+		h.holds = false
 	}
-	event := edge(heard)
-	if *heeds = heed; !heed {
-		event.Events = 0
-	}
-	must(unix.EpollCtl(epoll, unix.EPOLL_CTL_MOD, p.sockets, event))
 }
 
 func (p *poller) poll(now time.Time) {

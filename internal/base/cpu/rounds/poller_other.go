@@ -27,14 +27,14 @@ func (p *poller) wait() cause {
 	}
 }
 
-func (p *poller) close()                       { p.clock.Stop() }
-func (p *poller) call()                        { p.bell.Raise() }
-func (p *poller) setClock(after time.Duration) { p.clock.Reset(after) }
-func (p *poller) heedSockets(_, _ bool)        {}
-func (p *poller) nudge()                       {}
-func (p *poller) nap(time.Duration) cause      { return 0 }
-func (p *poller) glance() cause                { return 0 }
-func (p *poller) poll(time.Time)               {}
+func (p *poller) close()                             { p.clock.Stop() }
+func (p *poller) call()                              { p.bell.Raise() }
+func (p *poller) setClock(after time.Duration)       { p.clock.Reset(after) }
+func (p *poller) heedSockets(_, _ bool, _ time.Time) {}
+func (p *poller) nudge()                             {}
+func (p *poller) nap(time.Duration) cause            { return 0 }
+func (p *poller) glance() cause                      { return 0 }
+func (p *poller) poll(time.Time)                     {}
 
 func (p *poller) watch(int, func(bool, bool)) (func(), error) { return nil, errors.ErrUnsupported }
 

@@ -52,3 +52,33 @@ func TestBytesThatArriveDuringAClockedRoundAreReadBeforeItWrites(t *testing.T) {
 		t.Fatalf("the tasks ran in the order %v", order)
 	}
 }
+
+func TestAnEpollThatHasLetGoOfTheSocketsHearsWhatCameMeanwhile(t *testing.T) {
+	p, err := newPoller()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.close()
+	socket, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(socket)
+	stop, err := p.watch(socket, func(bool, bool) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stop()
+	now, events := time.Now(), make([]unix.EpollEvent, 3)
+	for _, deaf := range []time.Duration{longDeaf / 2, longDeaf} {
+		p.heedSockets(false, false, now)
+		p.heedSockets(false, false, now.Add(deaf))
+		p.poll(now)
+		if strike(socket); len(ready(p.idle, events)) > 0 || p.idleHeeds.holds != (deaf < longDeaf) {
+			t.Errorf("after %v it hears, or is %+v", deaf, p.idleHeeds)
+		}
+		if p.heedSockets(true, false, now.Add(deaf)); causeOf(ready(p.idle, events)) != heard {
+			t.Errorf("after %v it stays deaf", deaf)
+		}
+	}
+}

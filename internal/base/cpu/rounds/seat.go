@@ -85,7 +85,7 @@ func (p *Pool) vacateLocked(l *loop) {
 
 // routeLocked decides whom the bytes that arrive wake.
 func (p *Pool) routeLocked() {
-	p.poller.heedSockets(p.period == 0 && p.seated == 0, p.period == 0 && p.seated > 0)
+	p.poller.heedSockets(p.period == 0 && p.seated == 0, p.period == 0 && p.seated > 0, p.began)
 }
 
 // napLocked has a seated loop wait for the next round, or for a call. It lets go of the lock meanwhile.
