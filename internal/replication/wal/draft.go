@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	"example.com/catena/internal/base/files/durable"
 	"example.com/catena/internal/base/protocol/cluster"
@@ -73,8 +74,11 @@ type drafts struct {
 	// unsynced has all shards' extensions, oldest first.
 	unsynced      []*extension
 	unsyncedBytes int
-	// writing has an element for each extension that is being written.
+	// writing has an element for each extension that a goroutine is writing, and inLoop says that a loop is writing one.
 	writing chan struct{}
+	inLoop  bool
+	// usualWrite is about how long one takes, with its sync.
+	usualWrite time.Duration
 }
 
 // AppendDrafting is Append for an entry with these large values, which it puts in a draft if it can.

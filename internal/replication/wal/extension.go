@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/store/disk/blocks"
 )
@@ -45,10 +44,9 @@ func (s *Shard) extendLocked(d *draft, h *hollowed) {
 	if n == 0 {
 		s.valuesSynced.Store(uint64(syncedBefore(s.extensions)))
 		if s.extender == nil {
-			s.extender = &extender{shard: s, due: wake.New()}
-			l.workers.Go(s.extender.run)
+			s.startExtenderLocked()
 		}
-		s.extender.due.Raise()
+		s.extender.callLocked()
 	}
 }
 

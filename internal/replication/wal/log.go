@@ -70,7 +70,7 @@ type Options struct {
 	Dir string
 	// TakeSpare gives path to a dead file of about that size, and returns its length, or zero if it has none.
 	TakeSpare func(path string, size int64) int64
-	// Rounds runs the writer until Close has returned.
+	// Rounds runs the writer, and brief writes to drafts, until Close has returned.
 	Rounds *rounds.Pool
 	// Scheduler is told how long the rounds take, and paces the zeros of new segments.
 	Scheduler *background.Scheduler
@@ -107,6 +107,7 @@ type Log struct {
 	witness       witness
 	meter         *Meter
 	writer        writer
+	rounds        *rounds.Pool
 
 	// roundsSynced is the last ticket whose record is synced. Up to synced, the values in drafts are too.
 	roundsSynced, synced atomic.Uint64
@@ -178,10 +179,10 @@ func Open(o Options) (*Log, error) {
 	// A spill holds this much of a segment in memory.
 	segmentSize := max(min(o.SizeCap/32, o.FlushAfter/4, maxSegmentSize), blockSize)
 	l := &Log{
-		folder: folder{o.FS, o.Dir}, takeSpare: o.TakeSpare, setAside: o.SetAside, sizeCap: o.SizeCap, mostUnflushed: o.FlushAfter, fatal: o.Fatal,
+		folder: folder{o.FS, o.Dir}, takeSpare: o.TakeSpare, setAside: o.SetAside, sizeCap: o.SizeCap, mostUnflushed: o.FlushAfter, fatal: o.Fatal, rounds: o.Rounds,
 		segmentSize: uint32(roundUp(int(segmentSize), blockSize)),
 		shards:      map[cluster.ShardID]*Shard{},
-		drafts:      drafts{all: map[draftID]bool{}, lent: map[draftID]bool{}, writing: make(chan struct{}, mostExtensions)},
+		drafts:      drafts{all: map[draftID]bool{}, lent: map[draftID]bool{}, writing: make(chan struct{}, mostExtensions), usualWrite: longestCounted},
 		witness:     newWitness(o.FS, o.Dir),
 		meter:       newMeter(o.Scheduler),
 	}
