@@ -59,11 +59,13 @@ func (s *Sampler) take(request []byte) (distance int) {
 }
 
 // namesIn returns the partitions and the first keys of a request, each once. The request need not be valid.
-func namesIn(encoded []byte) (names []name) {
+func namesIn(encoded []byte) []name {
 	var r wire.Request
 	if r.Decode(encoded) != nil || len(r.Partition) > wire.MaxPartition {
 		return nil
 	}
+	var few [2*mostKeys + 1]name
+	names := few[:0]
 	add := func(n name) {
 		if !slices.Contains(names, n) {
 			names = append(names, n)
@@ -83,7 +85,7 @@ func namesIn(encoded []byte) (names []name) {
 		}
 		add(name{partition, string(op.Key[:min(len(op.Key), KeyBytes)])})
 	}
-	return names
+	return slices.Clone(names)
 }
 
 // Advance tells the time, on a monotonic clock.

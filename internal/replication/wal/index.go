@@ -12,6 +12,10 @@ import (
 const slotSize = 8
 
 func appendSlot(slots []byte, r *record) []byte {
+	// Growing by a quarter, as append does, would leave four times the slots as garbage.
+	if len(slots)+slotSize > cap(slots) {
+		slots = slices.Grow(slots, len(slots)+slotSize)
+	}
 	return le.AppendUint32(le.AppendUint32(slots, r.offset), uint32(r.size()))
 }
 

@@ -217,11 +217,11 @@ func (x *execution) start() {
 	}
 }
 
-// newPayload gives a small payload no buffer, of which it would leave most unused.
+// newPayload gives small payloads no buffers once many are under way, since those would be mostly unused and are not counted.
 func (x *execution) newPayload() (room []byte) {
-	const headerSize = 20
+	const headerSize, fewEntries = 20, 16
 	size := headerSize + x.expected
-	if size < buffer.Least/2 {
+	if size < buffer.Least/2 && x.overlay.Unapplied() >= fewEntries {
 		return make([]byte, 0, size)
 	}
 	room, x.buffer = buffer.New(size)

@@ -9,6 +9,7 @@ import (
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/txn"
 )
 
 // An entry's payload is empty, or a header and a list of records. See internal/storage/store/FORMAT.md.
@@ -95,6 +96,7 @@ type Reader struct {
 	// A trade over several partitions has four records of these kinds, so each is decoded in the place of the last.
 	pendingRow PendingRow
 	settlement SettleHold
+	fewWrites  [2]txn.Write
 	body       wire.Decoder
 
 	// changes is where a Record adds its own.
@@ -200,7 +202,9 @@ func (r *Reader) decodeRecord(kind recordKind) error {
 	case kindPending:
 		r.Record = &r.pendingRow
 	case kindSettlement:
-		r.Record = &r.settlement
+		if r.Record = &r.settlement; r.settlement.Writes == nil {
+			r.settlement.Writes = r.fewWrites[:0]
+		}
 	default:
 		r.Record = traits.blank()
 	}

@@ -31,14 +31,14 @@ func (ts *Tables) Sample(db *pebble.DB, end []byte, step int64, pause func()) []
 		}
 	}
 	var samples []Sample
-	b := Buffer{passing: true}
+	b, head := Buffer{passing: true}, make([]byte, 4<<10)
 	at := rand.Int64N(step)
 	for depth, layer := range v.layers {
 		for _, t := range layer {
 			size := sizes[t.number]
 			for ; at < size; at += step {
 				pause()
-				if s := t.sample(float64(at)/float64(size), &b); s.Key != nil {
+				if s := t.sample(float64(at)/float64(size), &b, head); s.Key != nil {
 					s.Dead = s.Dead || shadowed(v.layers[:depth], s.Key, &b)
 					samples = append(samples, s)
 				}
@@ -71,14 +71,14 @@ func shadowed(layers [][]*table, key []byte, b *Buffer) bool {
 }
 
 // sample takes a place from 0 to 1 in the table's rows and deleted ranges. A block's first row stands for all of it.
-func (t *table) sample(place float64, b *Buffer) Sample {
+func (t *table) sample(place float64, b *Buffer, head []byte) Sample {
 	f := t.file()
 	if f == nil {
 		return Sample{}
 	}
 	offset := uint64(place * float64(f.rowsSize+f.deletedSize))
 	if offset < f.rowsSize {
-		return f.firstRow(f.blockAt(offset, b))
+		return f.firstRow(f.blockAt(offset, b), head)
 	}
 	if len(f.deleted) == 0 {
 		return Sample{}
@@ -105,11 +105,11 @@ func (f *file) blockAt(offset uint64, b *Buffer) (found block.Handle) {
 	return found
 }
 
-// firstRow reads only the start of a block, which may be a large value. It
+// firstRow reads only as much of a block as head takes, since it may be a large value. It
 // checks no checksum, since a wrong sample costs at most a needless compaction.
-func (f *file) firstRow(h block.Handle) Sample {
-	const headSize, trailerSize = 4 << 10, 8
-	head := make([]byte, min(h.Length, headSize))
+func (f *file) firstRow(h block.Handle, head []byte) Sample {
+	const trailerSize = 8
+	head = head[:min(h.Length, uint64(len(head)))]
 	if !f.readAt(head, h.Offset) {
 		return Sample{}
 	}
