@@ -56,6 +56,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [rounds](rounds.md) | Working in clocked rounds |
 | [forwarding](forwarding.md) | Forwarding before the sync, or after it |
 | [seats](seats.md) | Why a busy node pins its loops to cores |
+| [stalls](stalls.md) | What decides the p99 under a crowd: the load, collections and drafts |
 | [parking](parking.md) | What a busy node's loops waited for, and the wide cluster against 0.5.0 |
 | [wide-clusters](wide-clusters.md) | Many nodes, many clients and TLS: the order of a round, and its period |
 | [crowds](crowds.md) | Why a storm of connections fed itself, and what a call costs with 1,000 clients |
