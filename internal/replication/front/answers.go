@@ -1,6 +1,7 @@
 package front
 
 import (
+	"example.com/catena/internal/base/cpu/prefetch"
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
@@ -49,6 +50,15 @@ func (a *Answers) Add(call *store.Call, reply []byte) {
 func (a *Answers) Send(shard cluster.ShardID) {
 	if a.sending == nil {
 		a.sending = new(transport.Encoder[encodedRun])
+	}
+	// In a crowd each run has another client, which no cache has.
+	for _, r := range a.runs {
+		prefetch.Write(r.client)
+	}
+	for _, r := range a.runs {
+		if sender := r.client.bundler.sender; sender != nil {
+			prefetch.Write(sender)
+		}
 	}
 	for _, r := range a.runs {
 		r.client.send(shard, r.calls, a.sending.Of(a.encoded[r.start:r.end]))

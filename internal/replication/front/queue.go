@@ -118,6 +118,7 @@ func (q *Queue) TakeCalls(calls []store.Call, held *buffer.Retained, large *ledg
 	}
 	for _, f := range q.taken {
 		prefetch.ReadSlice(f.body)
+		prefetch.Write(&f.client.owed)
 	}
 	for _, f := range q.taken {
 		calls, *held = f.decode(calls), append(*held, f.buffer)

@@ -27,7 +27,7 @@ type credentials struct {
 	chain []*x509.Certificate
 	// expiry is when peers that trust the same CAs will stop accepting it.
 	expiry time.Time
-	// serving is made once, so that all connections read the same memory at each write.
+	// serving is made once, so that a crowd of connections has few.
 	serving atomic.Pointer[tls.Config]
 }
 

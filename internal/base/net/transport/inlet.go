@@ -89,7 +89,7 @@ func NewInlet(pool *rounds.Pool, conn net.Conn, receiver Receiver) *Inlet {
 		return in
 	}
 	in.paused.Store(true)
-	in.job.Assign(pool, rounds.ToRead, in, readingLayers(conn).With(in).With(receiver, "link"))
+	in.job.Assign(pool, rounds.ToRead, in, readingLayers(conn).With(in).With(receiver, "link", "sender"))
 	if s.poll(pool, &in.job) == nil {
 		in.polled, in.again = conn.(tryReader), in.job.Wake
 	}
