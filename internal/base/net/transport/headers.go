@@ -29,6 +29,8 @@ type served struct {
 	stream   io.ReadWriter
 	tlsState *tls.ConnectionState
 	early    []byte
+	// refusal is why the first read has failed.
+	refusal error
 
 	// preface is how many of the first bytes were those of HTTP/2, or -1 once one was not.
 	preface int
@@ -63,8 +65,12 @@ func (c *served) Write(p []byte) (int, error) {
 
 func (c *served) Read(p []byte) (int, error) {
 	if c.stream == nil {
-		if err := c.open(); err != nil {
-			return 0, err
+		// The server reads again after an error. The rest of a handshake must not pass for a request without TLS.
+		if c.refusal == nil {
+			c.refusal = c.open()
+		}
+		if c.refusal != nil {
+			return 0, c.refusal
 		}
 	}
 	if c.begun {

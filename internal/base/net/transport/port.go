@@ -37,6 +37,9 @@ var grace = [...]time.Duration{newcomer: 250 * time.Millisecond, guest: 5 * time
 // handshakeGrace is that of a newcomer from when the server has answered its first bytes.
 const handshakeGrace = 2 * time.Second
 
+// searchEvery follows a search that has found no connection to close. In a crowd each goes through thousands that wait for their turn.
+const searchEvery = 25 * time.Millisecond
+
 // port accepts only as many sockets as it has files and memory for. Clients and operators
 // each have a part of those, and what has no place in a class makes way for new sockets.
 // So whatever they hold, the cluster's own processes get in, and a status gets its answer.
@@ -52,6 +55,8 @@ type port struct {
 	closed            chan struct{}
 	close             sync.Once
 	turns             turns
+	// searchedAt is the time of that search. Only Accept uses it.
+	searchedAt time.Time
 
 	mu   sync.Mutex
 	open int
@@ -125,7 +130,12 @@ func (p *port) awaitRoom(a *accepted) bool {
 		if late && !isServer {
 			return false
 		}
-		expendable := p.expendable()
+		var expendable *accepted
+		if time.Since(p.searchedAt) >= searchEvery {
+			if expendable = p.expendable(); expendable == nil {
+				p.searchedAt = time.Now()
+			}
+		}
 		if expendable == nil && isServer {
 			expendable = p.oldestStranger()
 		}
@@ -135,7 +145,7 @@ func (p *port) awaitRoom(a *accepted) bool {
 		}
 		select {
 		case <-p.freed:
-		case <-time.After(grace[newcomer] / 10):
+		case <-time.After(searchEvery):
 		case <-p.closed:
 			return false
 		}

@@ -1,6 +1,9 @@
 package transport
 
 import (
+	"crypto/tls"
+	"io"
+	"net"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -44,4 +47,27 @@ func TestNoTurnAndNoWaitForOneLasts(t *testing.T) {
 			t.Fatal("the oldest caller got a turn, or there is no longer exactly one")
 		}
 	})
+}
+
+// turnedAway ends its first read as a port does for a caller that got no turn. The rest of that caller's handshake follows.
+type turnedAway struct {
+	net.Conn
+	reads int
+}
+
+func (c *turnedAway) Read(p []byte) (int, error) {
+	if c.reads++; c.reads == 1 {
+		return 0, io.EOF
+	}
+	return copy(p, "the rest"), nil
+}
+
+func TestACallerThatGotNoTurnIsNotTakenForOneWithoutTLS(t *testing.T) {
+	pipe, _ := net.Pipe()
+	c := &served{Conn: tls.Server(&recordConn{Conn: &turnedAway{Conn: pipe}}, nil), listener: new(listener)}
+	for range 2 {
+		if n, err := c.Read(make([]byte, 100)); n > 0 || err == nil {
+			t.Fatalf("the server has read %d bytes, with the error %v", n, err)
+		}
+	}
 }
