@@ -68,7 +68,7 @@ class Machine:
         return [str(self.options.programs / program), *shlex.split(line)]
 
     def call(self, line: str, seconds: float = 60) -> subprocess.CompletedProcess[str]:
-        command = ["timeout", str(seconds), *self.command(self.plan.server, line)]
+        command = ["timeout", str(seconds), *self.command("catena", line)]
         return subprocess.run(command, env=self.environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
 
     def spawn(self, name: str, command: list[str], **variables: str) -> None:

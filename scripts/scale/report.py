@@ -16,6 +16,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
+import profiles
 import sample
 from plan import Plan
 
@@ -160,12 +161,31 @@ class Run:
             columns = [column for column in (used[0] if used else {}) if column in self.samples[self.plan.having(role)[0]][-1] and column != "time"]
             row: dict[str, Any] = {column: sum(one.get(column, 0) for one in used) / len(used) for column in columns}
             row |= {f"{column}: half; 90%; most": spread(one[column] for one in used) for column in ("stolen", "queued", "work_us")}
+            others = {column for one in used for column in one if column.startswith("cpu of ") and column != "cpu of catena"}
+            row |= {column: mean for column in sorted(others) if (mean := sum(one.get(column, 0) for one in used) / len(used)) > 0.02}
             for timer in ("commit", "log_write", "log_sync"):
                 timer += "_duration_seconds"
                 if means := [1000 * one[f"{timer}_sum"] / one[f"{timer}_count"] for one in used if one.get(f"{timer}_count")]:
                     row[timer.replace("duration_seconds", "ms")] = spread(means)
             rows.append({"phase": name} | row)
         table(f"The mean {role} machine, each second", rows)
+
+    def slowest(self) -> None:
+        """Sets the storage machines whose commits or whose own threads waited longest beside the median one."""
+        rows = []
+        for step in range(len(self.plan.steps)):
+            used = {machine: one for machine, one in self.used("storage", *self.measured(step)).items() if one.get("commit_duration_seconds_count")}
+            for one in used.values():
+                one["commit_ms"] = 1000 * one["commit_duration_seconds_sum"] / one["commit_duration_seconds_count"]
+            columns = ("commit_ms", "stolen", "idle", "queued", "work_us", "shard_writes_total", "bytes_in")
+            rows.append({"step": step + 1, "machine": "median"} | {column: quantile((one[column] for one in used.values()), 0.5) for column in columns})
+            worst = {machine for column in ("commit_ms", "queued") for machine in sorted(used, key=lambda machine: used[machine][column])[-2:]}
+            rows += [{"step": step + 1, "machine": machine} | {column: used[machine][column] for column in columns} for machine in sorted(worst)]
+        table("The slowest storage machines", rows)
+
+    def profiles(self) -> None:
+        if paths := list(self.folder.glob("*/*.pprof")):
+            table(f"The CPU time in {len(paths)} profiles", [{"work": work, "%": 100 * share} for work, share in profiles.shares(paths).items()])
 
     def verdicts(self) -> None:
         for machine in self.plan.having("check"):
@@ -190,6 +210,8 @@ def main() -> None:
         spans = run.phases() | {f"step {step + 1}": run.measured(step) for step in range(len(run.plan.steps))}
         for role in ("storage", "load", "member"):
             run.machines(role, spans)
+        run.slowest()
+        run.profiles()
         run.verdicts()
 
 
