@@ -57,3 +57,7 @@ With 1,448 bytes, 10 ms and 1% it is 1.8 MB/s, and with 0.1% it is 5.6. A node s
 
 **The question.** This design has never run on 1,000 machines, and on 500 calls waited 3 to 10 s when many vanished. The leader's work in a failover has since been cut, but only measured where packets are nearly free and all nodes share a kernel.
 Under load, is the longest wait within 1 s of the calm one when 30 machines vanish, and within 3 s when a quarter do with the leader, with no failed call? The size is the question, so the machines are the smallest there are, and the data is little.
+
+**That size was refused:** no more than 500 machines were to be had. So the question is still open. [Its plan](../scripts/scale/plans/thousand.toml) has been rehearsed on one machine.
+
+Preparing it found one fault. `Client.Connect` opened its links one at a time, and 2,916 nodes have up to 8,700. At 10 ms a handshake, that would have outlasted the benchmark's minute, and lost the run. It now takes at most 64 turns, so up to 64 links nothing changes.
