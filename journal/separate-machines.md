@@ -61,3 +61,7 @@ Under load, is the longest wait within 1 s of the calm one when 30 machines vani
 **That size was refused:** no more than 500 machines were to be had. So the question is still open. [Its plan](../scripts/scale/plans/thousand.toml) has been rehearsed on one machine.
 
 Preparing it found one fault. `Client.Connect` opened its links one at a time, and 2,916 nodes have up to 8,700. At 10 ms a handshake, that would have outlasted the benchmark's minute, and lost the run. It now takes at most 64 turns, so up to 64 links nothing changes.
+
+## Five hundred machines
+
+**The question** is the same at half the size, which is the most that can be had. It shows something new: the leader's new pacing and the detector's new rules have not run on separate machines, and the last figures under load at this size are 3.1 and 9.9 s.
