@@ -65,3 +65,31 @@ Preparing it found one fault. `Client.Connect` opened its links one at a time, a
 ## Five hundred machines
 
 **The question** is the same at half the size, which is the most that can be had. It shows something new: the leader's new pacing and the detector's new rules have not run on separate machines, and the last figures under load at this size are 3.1 and 9.9 s.
+
+**The set-up** was the plan for 1,000 with half the machines, at 4c850845: 484 of one core with three nodes each, 2,904 shards, TLS, 1 ms added to each sync and 0.25 ms to each packet. Twelve load machines offered 12,000 trades/s, evenly over 7 GB of players.
+Machines vanished by SIGSTOP, all in one rack. The leader was frozen at the same moment as the quarter, which is harder than the kill of earlier runs. It ran once, and took 97 core-hours.
+
+**No call failed, and both targets were missed.** All 12 audits and `catena verify` passed, and so did `promisecheck` on 164,762 calls.
+
+| 24 s with | Trades' p50; p99, ms | Bare hops' | Longest wait | Target | 95% of the chains were open after |
+|---|---|---|---|---|---|
+| No fault | 21; 245 | 8.7; 73 | 1.5 s | | |
+| 30 machines gone | 21; 930 | 8.3; 78 | 4.4 s | 2.5 s: **missed** | 2.4 s |
+| 121 gone, and the leader | 37; 2,089 | 11; 137 | 9.0 s | 4.5 s: **missed** | 3.7 s |
+| Their return | 29; 528 | 11; 108 | 6.0 s | | |
+
+A bare path through a frozen machine goes on, since only Catena's processes are stopped. New bare connections from all machines at once took 36 ms at the median, and 331 at most. So the tunnels' first packets, which I blamed in an earlier run, explain little here.
+
+- **The large repair itself was quick.** Another member led after 1.2 s, it had changed 2,239 chains after 1.9, and 92% of all were open after 2.4.
+- **The rest went to weak machines.** The hosts took over 30% of the core of 53 machines, and 29 had under a tenth of it idle. Their nodes were put out as slow, so 15% of the shards already lacked a copy when nothing had failed.
+  With the rack gone, such chains have one copy and call their slow node back. 150 chains were closed after 3 s, and 50 after 6. [The run on 232 machines](large-failover.md#on-232-machines) had the same tail. I read the logged reasons of a dozen of these chains, not of all.
+- **The small repair began late,** after 1.7 s, and then took 0.6. That leader lost 4.5 of its 8 cores to its host throughout, and its followers 0.2 to 1.3. A slow leader that still has its quorum keeps the lead.
+- A calm storage machine was 46% busy: 26% in its three nodes, and 20% in the tunnels. It sent 1,280 packets a second for its 25 trades.
+- `status` took 2.6 s and `verify` 7. `wait --no-whole` gave up after its 23 s, with 70 nodes slow. That is one in 21, and it allows one in 50.
+
+I had chosen one core as the smallest size that works. It works, but one machine in nine is then too weak to keep its place, and so the run says little about sound machines.
+
+## Sixty machines, and Kestrel's 120
+
+**The questions.** Do 60 machines of 4 cores carry a million trades/s with no failed call, a tenth of them between realms? How much of that is left with thousands of clients, and does that rate hold through an upgrade from 0.7.0, a flapping rack and a dead machine?
+And at the full 120, where does the time go? On one machine a packet is nearly free, and here it is the main cost, so loopback cannot say. One cluster answers both: it starts with 60, and then grows.
