@@ -23,6 +23,12 @@ import (
 // sizePatience is how long a scrape or a status waits for the folders to be measured.
 const sizePatience = 100 * time.Millisecond
 
+// A walk over more than freeFiles is used again, for restForFile each. That is a hundred times what they take to examine.
+const (
+	freeFiles   = 1000
+	restForFile = time.Millisecond
+)
+
 // diskUse measures the data folder without waiting for a disk that has stalled.
 type diskUse struct {
 	walks   singleflight.Group
@@ -35,11 +41,16 @@ type folderSizes struct {
 	databases           map[cluster.ShardID]int64
 	scratch             map[engine.Purpose]int64
 	shards, log, others int64
+	// due is when the next walk may begin.
+	due time.Time
 }
 
 // measureFolder returns the sizes that the last walk found, if a new one does not end in time.
 func (n *node) measureFolder() *folderSizes {
 	u := &n.diskUse
+	if last := u.last.Load(); last != nil && time.Now().Before(last.due) {
+		return last
+	}
 	walked := u.walks.DoChan("", func() (any, error) {
 		u.last.Store(n.walkFolder())
 		return nil, nil
@@ -67,6 +78,7 @@ func (n *node) walkFolder() *folderSizes {
 	counter.Allocated(filepath.Join(n.Dir, space.BackingFolder))
 	counter.Allocated(filepath.Join(n.Dir, spares.Folder))
 	s.others = counter.Allocated(n.Dir)
+	s.due = time.Now().Add(time.Duration(len(counter)-freeFiles) * restForFile)
 	return s
 }
 

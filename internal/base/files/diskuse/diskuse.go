@@ -16,12 +16,14 @@ type Counter map[uint64]bool
 // Allocated passes over the files that it cannot examine, since they come and go during the walk.
 func (seen Counter) Allocated(dir string) (total int64) {
 	const blockSize = 512
-	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, _ error) error {
 		var stat syscall.Stat_t
 		err := syscall.Stat(path, &stat)
 		if err == nil && !seen[stat.Ino] {
 			seen[stat.Ino] = true
 			total += stat.Blocks * blockSize
+		} else if err == nil && entry != nil && entry.IsDir() {
+			return filepath.SkipDir
 		}
 		return nil
 	})

@@ -58,9 +58,12 @@ type slots struct {
 
 func compactionSlots() int64 { return int64(max(2, cores.Count()/3)) }
 
+// replacingSlots is larger, since a Replace mostly waits for the disk and for its pace.
+func replacingSlots() int64 { return int64(max(2, cores.Count())) }
+
 func newSlots() *slots {
 	return &slots{
-		running: semaphore.NewWeighted(compactionSlots()), replacing: semaphore.NewWeighted(compactionSlots()),
+		running: semaphore.NewWeighted(compactionSlots()), replacing: semaphore.NewWeighted(replacingSlots()),
 		alone: semaphore.NewWeighted(1), surveying: semaphore.NewWeighted(surveySlots),
 	}
 }

@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,7 +15,7 @@ import (
 // Such tables are never merged, and only Replace gives their space back.
 const Apart = 'v'
 
-// Table is the bounds of one file's keys, and its length.
+// Table is the bounds of one file's keys, which must not be changed, and its length.
 type Table struct {
 	First, Last []byte
 	Size        int64
@@ -27,7 +28,7 @@ func (d *DB) Tables(start, end []byte) (tables []Table, _ error) {
 	for _, level := range levels {
 		for i := range level {
 			if first, last := level[i].Smallest.UserKey, level[i].Largest.UserKey; bytes.Compare(first, end) < 0 && bytes.Compare(last, start) >= 0 {
-				tables = append(tables, Table{bytes.Clone(first), bytes.Clone(last), int64(level[i].Size)})
+				tables = append(tables, Table{slices.Clip(first), slices.Clip(last), int64(level[i].Size)})
 			}
 		}
 	}

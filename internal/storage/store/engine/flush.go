@@ -14,8 +14,9 @@ import (
 	"example.com/catena/internal/storage/store/rows"
 )
 
-// MinTimelyFile is the least number of IDs that are worth a file of their own.
-const MinTimelyFile = 2000
+// MinTimelyFile is the least number of IDs that are worth a file of their own, of about 1 MB. No merge ever joins
+// such files, and each stays for the whole window. Fewer go with the rows, whose merges gather them.
+const MinTimelyFile = 16_000
 
 // AwaitFlush returns when all that is applied is on disk. Any goroutine but the owner may call it.
 func (s *Tenant) AwaitFlush(ctx context.Context) error { return s.Database().awaitFlush(ctx) }

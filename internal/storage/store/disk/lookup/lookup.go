@@ -53,6 +53,9 @@ type Tables struct {
 	known map[pebble.TableNum]*table
 	// held keeps the view, even once some of its files are gone.
 	held bool
+	// views counts those that have been made. incomplete says that the last may have files that known lacks.
+	views      int
+	incomplete bool
 }
 
 // view is the tables at one moment. It never changes.
@@ -90,7 +93,8 @@ func (ts *Tables) Deleted(number pebble.TableNum) {
 	ts.mu.Lock()
 	t := ts.known[number]
 	delete(ts.known, number)
-	if !ts.held {
+	// A merge's tables go one by one, and the view that follows the first has none of the others.
+	if !ts.held && (t != nil && t.listedIn == ts.views || ts.incomplete) {
 		ts.view.Store(nil)
 	}
 	ts.mu.Unlock()
@@ -129,6 +133,7 @@ func (ts *Tables) currentLocked(db *pebble.DB) *view {
 		return v
 	}
 	levels, err := db.SSTables()
+	ts.views, ts.incomplete = ts.views+1, err != nil
 	v := &view{levels: levels, err: err}
 	defer ts.view.Store(v)
 	if err != nil {
@@ -153,15 +158,18 @@ func (ts *Tables) currentLocked(db *pebble.DB) *view {
 func (ts *Tables) tableLocked(info *pebble.SSTableInfo, level int) *table {
 	if t := ts.known[info.FileNum]; t != nil {
 		t.moveTo(level)
+		t.listedIn = ts.views
 		return t
 	}
 	t := &table{
 		tables: ts, number: info.FileNum, first: info.Smallest.UserKey, last: info.Largest.UserKey,
-		endsBefore: info.Largest.IsExclusiveSentinel(), retired: info.Virtual,
+		endsBefore: info.Largest.IsExclusiveSentinel(), retired: info.Virtual, listedIn: ts.views,
 	}
 	t.moveTo(level)
 	// A virtual table is part of a file, and its end is not announced.
-	if !info.Virtual {
+	if info.Virtual {
+		ts.incomplete = true
+	} else {
 		ts.known[info.FileNum] = t
 	}
 	return t

@@ -19,6 +19,8 @@ type table struct {
 	first, last []byte
 	// endsBefore says that last is the end of a deleted range, and so not part of the table.
 	endsBefore bool
+	// listedIn is the number of the last view that has it. The mutex of tables guards it.
+	listedIn int
 
 	// level changes when Pebble moves the table down.
 	level atomic.Int64
