@@ -58,6 +58,9 @@ func divide(memory bytesize.Size) budget {
 // buffers and a flush, so more would leave a small heap no room, and only collect garbage.
 func CoresFor(memory bytesize.Size) int { return max(2, int(memory/(64*bytesize.MiB))) }
 
+// placesFor returns how many places in Go's scheduler a budget affords. Beyond the least budget a spare one takes half of what a core does.
+func placesFor(memory bytesize.Size) int { return 2 * (CoresFor(memory) - 1) }
+
 // tables is the store, as far as the budget is concerned.
 type tables interface {
 	OffHeap() int64

@@ -83,8 +83,7 @@ func Run(ctx context.Context, o Options) error {
 }
 
 func serveNode(ctx context.Context, o Options) error {
-	afforded := CoresFor(o.Memory)
-	cores.Use(cmp.Or(o.Cores, min(cores.Count(), afforded)), afforded)
+	cores.Use(cmp.Or(o.Cores, min(cores.Count(), CoresFor(o.Memory))), placesFor(o.Memory))
 	pool, err := rounds.Start(cores.Count())
 	if err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 
 // mostSpare is about how many goroutines wait for a busy disk at once. More
 // places would only let the garbage collector take more of the cores.
-const mostSpare = 4
+const mostSpare = 6
 
 // count is zero until Use.
 var count atomic.Int64
@@ -27,7 +27,10 @@ func Count() int {
 }
 
 // Use sets Count. Each place has its own part of the heap, so spare ones go only up to afforded.
+// A busy node's loops keep a place for each core, even while they nap, so all its other goroutines have only the spare ones.
 func Use(n, afforded int) {
 	count.Store(int64(n))
-	runtime.GOMAXPROCS(max(n, min(n+mostSpare, 2*n, afforded)))
+	// With one or two cores there is too little work for more to wait at once.
+	spare := min(max(n, 2*(n-1)), mostSpare)
+	runtime.GOMAXPROCS(max(n, min(n+spare, afforded)))
 }

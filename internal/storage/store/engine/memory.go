@@ -51,7 +51,8 @@ type Memory struct {
 	// DiskLimit, unless zero, takes the place of a higher limit where changes are concerned.
 	DiskLimit atomic.Int64
 	// yielded is what the heap needs of the tables' room.
-	yielded atomic.Int64
+	yielded     atomic.Int64
+	changesPeak peak
 	// Swell is what entries have lately taken beyond their room, and Swelling its sum for those being applied.
 	Swell, Swelling atomic.Int64
 	sizes
