@@ -48,7 +48,7 @@ func newHistory(t *testing.T) *history {
 		r.executeInOrder(drawn)
 		r.write(put(fmt.Sprint("round ", round), w.value()), add("n", 1))
 		if round == 3 {
-			calls := make([]Call, engine.MinTimelyFile)
+			calls := make([]Call, timelyFile)
 			for i := range calls {
 				calls[i] = callOf(commitAt(r.clock.Wall, w.Uint64(), add("n", 1)))
 			}
@@ -200,6 +200,7 @@ func (h *history) checkImage(image *vfs.MemFS, p promise) {
 // withReplica frees the replica at once, for tests that open thousands.
 func withReplica(t *testing.T, fs vfs.FS, dir string, use func(*replica)) {
 	e := must(NewEnv(engine.Options{FS: fs, Memory: 64 << 20, Fatal: func(err error) { t.Errorf("fatal: %v", err) }}))
+	e.MinTimelyFile = timelyFile
 	e.SetShards(1)
 	r := newOwner().open(t, e, dir)
 	use(r)

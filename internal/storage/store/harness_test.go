@@ -39,9 +39,13 @@ func check(t testing.TB, err error) {
 	}
 }
 
+// timelyFile is how many IDs get a file of their own in these tests. With a node's number they would take far longer.
+const timelyFile = 2000
+
 func newEnv(t testing.TB, fs vfs.FS, memory int64) *Env {
 	e := must(NewEnv(engine.Options{FS: fs, Memory: memory, Fatal: func(err error) { t.Errorf("fatal: %v", err) }}))
 	e.SetShards(1)
+	e.MinTimelyFile = timelyFile
 	t.Cleanup(func() {
 		if used := e.Pool.Used(); used != 0 && !t.Failed() {
 			t.Errorf("%d bytes of table memory leaked", used)

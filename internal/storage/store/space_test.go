@@ -76,7 +76,7 @@ func TestAFlushWaitsForSpace(t *testing.T) {
 		return nil
 	}))
 	r := openReplica(t, newEnv(t, fs, 8<<20), "shard")
-	for range engine.MinTimelyFile {
+	for range timelyFile {
 		r.write(add("n", 1))
 	}
 	empty := r.env.SizeOf(r.dir)
@@ -89,7 +89,7 @@ func TestAFlushWaitsForSpace(t *testing.T) {
 	}
 	full.Store(false)
 	r.chill()
-	if o := r.outcome(commitAt(r.clock.Wall, 5, add("n", 1))); !o.Replay || r.get("n").Counter != engine.MinTimelyFile {
+	if o := r.outcome(commitAt(r.clock.Wall, 5, add("n", 1))); !o.Replay || r.get("n").Counter != timelyFile {
 		t.Fatalf("the counter is %d, and an old ID gives %+v", r.get("n").Counter, o)
 	}
 }

@@ -14,9 +14,9 @@ import (
 	"example.com/catena/internal/storage/store/rows"
 )
 
-// MinTimelyFile is the least number of IDs that are worth a file of their own, of about 1 MB. No merge ever joins
+// minTimelyFile is the least number of IDs that are worth a file of their own, of about 1 MB. No merge ever joins
 // such files, and each stays for the whole window. Fewer go with the rows, whose merges gather them.
-const MinTimelyFile = 16_000
+const minTimelyFile = 16_000
 
 // AwaitFlush returns when all that is applied is on disk. Any goroutine but the owner may call it.
 func (s *Tenant) AwaitFlush(ctx context.Context) error { return s.Database().awaitFlush(ctx) }
@@ -105,7 +105,7 @@ func (d *Database) flush(g *Memtable) error {
 	defer done()
 	d.Collector.Keep(g.Meta.Feed.KeptValues())
 	job, frozen := d.shard.env.Classes.flushes.NewJob(d.ctx), d.shard.Use.frozen.Load()
-	if err := d.write(job, drafts, func(b *disk.Batch) error { return d.writer.write(diskBatch{b}, g) }); err != nil {
+	if err := d.write(job, drafts, func(b *disk.Batch) error { return d.writer.write(diskBatch{b}, g, d.shard.env.MinTimelyFile) }); err != nil {
 		return err
 	}
 	d.shard.env.flushCost.add(job.Spent(), frozen)
@@ -144,7 +144,7 @@ type flushWriter struct {
 }
 
 // write makes a file of the IDs that extend SpaceTimely, one of deadlines, those of the feed, and one of all else but the large values.
-func (w *flushWriter) write(b batch, g *Memtable) error {
+func (w *flushWriter) write(b batch, g *Memtable, minTimely int) error {
 	prefixes := g.Rows.DeletedPrefixes()
 	if w.deleted = len(prefixes) > 0; !w.inline {
 		w.packs.DropPrefixes(prefixes)
@@ -159,7 +159,7 @@ func (w *flushWriter) write(b batch, g *Memtable) error {
 	edge := g.Meta.Horizon.Edge
 	first := max(w.timelyEnd, edge)
 	end := first
-	if count, newest := g.IDs.Timely(); count >= MinTimelyFile {
+	if count, newest := g.IDs.Timely(); count >= minTimely {
 		end = max(first, newest+1)
 	}
 	sorted := g.IDs.Sort()

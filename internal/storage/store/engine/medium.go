@@ -79,7 +79,7 @@ func (o onMedium) flushSoon() {
 
 func (o onMedium) store(g *Memtable) error {
 	var b mapBatch
-	if err := o.d.writer.write(&b, g); err != nil {
+	if err := o.d.writer.write(&b, g, o.d.shard.env.MinTimelyFile); err != nil {
 		return err
 	}
 	if g.Meta.Feed.Used() {

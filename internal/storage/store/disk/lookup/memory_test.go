@@ -216,3 +216,20 @@ func TestSamplesReachAllOfATableWithLongKeys(t *testing.T) {
 		t.Fatalf("the samples have %d of %d keys", len(sampled), count)
 	}
 }
+
+func TestTheTablesAreListedOnceForAllThatAMergeDeletes(t *testing.T) {
+	f := newFixture(t, NewMemory(1<<20))
+	f.addLayer(t, 2)
+	f.addLayer(t, 3)
+	levels, err := f.List(f.db)
+	must(t, err)
+	must(t, f.db.Compact(t.Context(), key(0), key(keys), false))
+	before := f.views
+	for _, merged := range levels[0] {
+		f.Deleted(merged.FileNum)
+		f.read(t, 37)
+	}
+	if len(levels[0]) < 3 || f.views != before+1 {
+		t.Errorf("the deletion of %d tables had them listed %d times", len(levels[0]), f.views-before)
+	}
+}
