@@ -71,6 +71,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [garbage](garbage.md) | Why three busy nodes collected garbage ever more often, and what else limits them |
 | [waves](waves.md) | When everybody saves at once |
 | [cold-data](cold-data.md) | Data far larger than memory |
+| [thirty-times-the-memory](thirty-times-the-memory.md) | One node whose data is thirty times its memory: files, places and the census of packs |
 | [background-work](background-work.md) | Pacing flushes and merges, and spare files |
 | [ingestion-gap](ingestion-gap.md) | One state for all readers during a flush |
 | [beside-foundationdb](beside-foundationdb.md) | The same trade on FoundationDB |

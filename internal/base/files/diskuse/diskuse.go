@@ -10,8 +10,10 @@ import (
 // Allocated is Counter.Allocated for one folder.
 func Allocated(dir string) int64 { return Counter{}.Allocated(dir) }
 
-// Counter counts a file with several links once, in the first folder that it meets it in.
-type Counter map[uint64]bool
+// Counter counts a file with several links once, in the first folder that it meets it in. It enters no folder twice.
+type Counter map[fileID]bool
+
+type fileID struct{ device, inode uint64 }
 
 // Allocated passes over the files that it cannot examine, since they come and go during the walk.
 func (seen Counter) Allocated(dir string) (total int64) {
@@ -19,8 +21,9 @@ func (seen Counter) Allocated(dir string) (total int64) {
 	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, _ error) error {
 		var stat syscall.Stat_t
 		err := syscall.Stat(path, &stat)
-		if err == nil && !seen[stat.Ino] {
-			seen[stat.Ino] = true
+		id := fileID{uint64(stat.Dev), stat.Ino} //nolint:unconvert // its type differs between systems
+		if err == nil && !seen[id] {
+			seen[id] = true
 			total += stat.Blocks * blockSize
 		} else if err == nil && entry != nil && entry.IsDir() {
 			return filepath.SkipDir

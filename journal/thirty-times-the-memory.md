@@ -1,0 +1,63 @@
+# Data thirty times the memory
+
+## The problem
+
+One node of 4 cores with 22 GB of players in 768 MiB, page cache included, held 10,000 to 15,000 trades/s at a p99 of 10 ms (3db67af6). The target was 40,000, with the store's layout and formats as they are. `scripts/cold.py` is the benchmark.
+
+An earlier study had found two bugs, and pointed at the page cache. **The page cache turned out to matter least.** What mattered was work that grew with the number of files, and Go's scheduler and collector.
+
+## How it was measured
+
+*Quiet* figures are from virtual AMD EPYC machines that ran nothing else of ours, with all 22 GB. *Crowded* ones are from a machine whose disk and other cores were busy, with 4.5 or 9 GB and as many players online. There only counts can be trusted. Experiments skipped the audit, and most are single runs on data that earlier ones had aged. The commit "Add switches for trials on cold data" has the throwaways.
+
+## What was changed
+
+| Change | Why | Its own gain |
+|---|---|---|
+| No empty filter is kept. Others go without a scan of all tables, and stay out of the last eighth of the room once they have had to go | The last level's filter of one byte was dropped and read again without end, under one mutex | Not timed again. The study's prototypes took the file reads of a trade from 2.72 to 1.64, and then to 1.32 |
+| A pack's age is the bytes of the later packs | Versions jump with each epoch, so old and nearly full packs were copied first | Not timed again. The study had 0.9 KB copied for a trade against 7.4 |
+| The census of packs is kept, and updated from `Latest` | It opened every pack and looked up 16 rows of each, whenever a 24th of the data had been written. Nothing was collected meanwhile, and a census that took longer than that left time for one rewrite | Crowded, 30,000/s: counting fell from 5.0% of the CPU to 0.5% |
+| A rewrite reserves the memory that its packs need | Five collectors held 8 MB each, which was all that the ledger has in common | 42 MB reserved before, and 0.9 after; 135 waits for it, and 1 |
+| As many rewrites at once as there are cores | One takes 100 ms for 3 MB, nearly all in waits. With two, 2.3 of five collectors stood in line | 0.6 stood in line. That trace was at 30,000/s, and the first at 40,000 |
+| IDs get a file of their own from 16,000, and not 2,000 | No merge joins those files, and they stay for an hour. Twelve flushes a second would leave 43,000 | After some minutes of trials, 3,400 of 6,700 files were such. None is now |
+| The tables are listed once for all that a merge deletes | Each deleted file had the list built again | With the row above, lists fell from 17 MB of garbage a second to 0.9. All garbage fell from 77 MB to 25, but others' changes and half the data have a part in that |
+| A walk of the folder is used again, for 1 ms a file beyond 1,000, and enters no folder twice | Each scrape of the metrics examined every file twice | It took 4.8% of the CPU with four scrapes a second. Not timed afterwards |
+| Four cores get 10 places in Go's scheduler, also with 384 MiB | See below | Quiet, 30,000/s: a median of 1.5 ms against 2.7, and a p99 of 12 against 20 |
+| The tables keep the memory that changes have lately taken | While the heap was short, the chunks that each flush freed went back to the system, to be faulted in again | `madvise` took 6.5% of the CPU in an overload. Not timed afterwards |
+
+The two bugs together, crowded, at 20,000/s before and 30,000 after: 2.1 file reads a trade against 1.1.
+
+## Places
+
+A trace showed 22 reads of parked calls and 2.4 writers of drafts that were ready to run and did not, on a node that used 3 of its 4 cores. A budget of 384 MiB allowed 6 [places](store-cpu.md). Four [seated](seats.md) loops keep theirs while they nap. All else shared two, and kept them through every read and sync.
+
+One quiet node at 30,000/s was switched every 4 s, with five turns each:
+
+| Places | Median, ms | Trades' p99 in each turn | Gets' p99 | CPU µs |
+|---|---|---|---|---|
+| 6 | 2.7 | 14, 17, 20, 21, 24 | 7.6 | 89 |
+| 8 | 1.9 | 9.2, 9.9, 17, 20, 24 | 7.6 | 97 |
+| **10** | 1.5 | 8.6, 9.0, 12, 14, 26 | 6.0 | 92 |
+| 12 | 1.7 | 12, 12, 17, 19, 22 | 7.2 | 98 |
+| 8, with two seats | 1.8 | 8.1, 10, 14, 14, 17 | 7.1 | 88 |
+| 8, and a call that waits for the disk gives up its place at once | 1.5 | 9.0, 9.7, 9.9, 12, 13 | 6.1 | 91 |
+
+The last row may be the best, but it was worse than 12 places on the crowded machine, and it reaches into the runtime with `go:linkname`. More places cost something too: Go's collector marks on every idle one. Two repeats of this table, while the host stole up to 6% of the CPU, were overloaded in every row.
+
+## What did not pay
+
+Quiet, at 40,000/s, before the changes to files and places. Each is two steps of 10 s after a restart, in this order and on the same data.
+
+| Way | Trades' p99, ms | CPU µs |
+|---|---|---|
+| As it was | 31, 123 | 75, 81 |
+| With 30 GB of page cache (a bound) | 22, 33 | 73, 78 |
+| Packs leave the cache once they are written | 45, 36 | 78, 75 |
+| And are read directly | 21, 38 | 70, 76 |
+| And drafts are written directly | 46, 471 | 78, 78 |
+
+Even all the cache that it could want left the node at two to three times the limit. So **saves still pass through the page cache.** Bypassing it would also cost a node whose data fits a read for each login.
+
+Seven further ways followed on that data, among them later flushes, one call in each read's group, and counters cached at a login. Nearly all were overloaded, and so was the first way when I repeated it. **That sitting measured the data's age, and not the switches.** The collector's debt had grown from 0.4 GB to 3, and the files of IDs must have too. I did not tell the two apart.
+
+I had expected many saves to miss their drafts and be written twice. It was 2 to 9% of them, so nothing was done about it.
