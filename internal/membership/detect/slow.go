@@ -180,33 +180,35 @@ func (d *Detector) ownSlowFrom(n *Node, g cluster.Gauge) time.Duration {
 // peersReading returns what two thirds of n's peers stay under, if enough of them have a reading.
 // Those of its own rack may share its trouble, so they count only if the others are all of one rack.
 func (d *Detector) peersReading(n *Node, g cluster.Gauge) (reading float64, ok bool) {
-	// A node that has been found slow has no load that it could have passed on.
-	onTrial := n.suspects[g] && n.cause != nil
-	var readings, mates []float64
-	racks := map[string]bool{}
+	var peers, mates []*Node
+	racks, alike := map[string]bool{}, 0
 	for peer := range d.sample(n) {
-		if len(readings)+len(mates) == mostPeers {
+		if len(peers)+len(mates) == mostPeers {
 			break
 		}
-		r := peer.reading(g)
-		if !r.Known || !d.worksAsMuch(peer, n, g) {
-			continue
-		}
-		worst := float64(r.Most)
-		if !onTrial {
-			worst = max(worst, peer.lasting[g].left(d.now))
-		}
-		if peer.rack == n.rack {
-			mates = append(mates, worst)
-		} else {
-			readings, racks[peer.rack] = append(readings, worst), true
+		switch r := peer.reading(g); {
+		case !r.Known || !d.worksAsMuch(peer, n, g):
+		case peer.rack != n.rack:
+			peers, racks[peer.rack] = append(peers, peer), true
+		default:
+			if mates = append(mates, peer); r.Least > wellShare*n.reading(g).Least {
+				alike++
+			}
 		}
 	}
+	// Earlier readings show a load that evictions have moved around. A node on trial has none, and none is a whole rack's alone.
+	present := n.suspects[g] && n.cause != nil || len(racks) >= 2 && 2*alike > len(mates)
 	if len(racks) < 2 {
-		readings = append(readings, mates...)
+		peers = append(peers, mates...)
 	}
-	if len(readings) < leastPeers {
+	if len(peers) < leastPeers {
 		return 0, false
+	}
+	readings := make([]float64, len(peers))
+	for i, peer := range peers {
+		if readings[i] = float64(peer.reading(g).Most); !present {
+			readings[i] = max(readings[i], peer.lasting[g].left(d.now))
+		}
 	}
 	slices.Sort(readings)
 	return readings[len(readings)-1-len(readings)/3], true

@@ -156,3 +156,13 @@ func TestASlowRackIsFoundAmongNodesThatCameRackByRack(t *testing.T) {
 	setPace(paceOf(cluster.Sync, 0.04), rack...)
 	w.await(time.Second, "it is replaced", func() bool { return w.inNoChain(rack) })
 }
+
+func TestAnEarlierDelayOfAllDisksDoesNotExcuseASlowRack(t *testing.T) {
+	w := pacedWorld(t, 12, 4, 24, Options{})
+	setPace(paceOf(cluster.Sync, 0.05), w.machines...)
+	w.run(2 * time.Second)
+	rack := w.rack("rack1")
+	setPace(quick, w.machines...)
+	setPace(paceOf(cluster.Sync, 0.04), rack...)
+	w.await(6*time.Second, "it is replaced", func() bool { return w.inNoChain(rack) })
+}
