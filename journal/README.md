@@ -100,6 +100,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [floods](floods.md) | A weak node in a flood, against a faulty one |
 | [full-cores](full-cores.md) | Machines that their load fills, and `catena wait` among thousands of nodes |
 | [weak-machines](weak-machines.md) | A rack's restart beside machines that are full already |
+| [slow-racks](slow-racks.md) | A rack that is slow as a whole, and weak machines among noisy ones |
 | [failover](failover.md) | Where a failover's time goes |
 | [quick-return](quick-return.md) | A node's quick return, and quick copies |
 | [stand-ins](stand-ins.md) | Stand-ins against riding out a stall |

@@ -92,3 +92,38 @@ The rule is older than both builds. Since d84950c2 the stand-in does not copy me
 ### The reports of slow nodes
 
 The logs have 496 and 566. Before the peak, 187 and 257 named a reading. In both runs 89% of those were of a machine with half a core or more stolen, at a median of 1.1 cores. The median of all machines was 0.15 and 0.16.
+
+
+## The leader's own queues
+
+The leader's profile was flat, but its changes were slow for what they did: one of 165 shards took 471 ms to commit among 2,800 nodes in `BenchmarkScale`. The benchmark's nodes now vanish without closing anything, have a pace, and report as replicas do.
+
+| Fault | Change | Evidence by itself |
+|---|---|---|
+| Each stream's writer built its preview under the planner's mutex. So the news of one change waited for the next to be decided, and thousands of goroutines stood ahead of Raft's | A few workers send previews and probes, under a mutex of their own | Timed only with the next two |
+| All members were told at once that an epoch was open, and so were the dead | Only the tail is. Other news goes to 2,000 nodes a second, and mostly leaves with later news | The drill's leader sends as many frames in all, and 12% fewer in its busiest 100 ms |
+| Each member reported at once that it had taken the epoch, and the tail that it no longer wanted it opened | A report that asks for nothing goes with the next heartbeat | The drill's leader gets 28% fewer frames in a rack's loss, and 38% fewer in its return |
+| Raft waits for one to two time-outs, and as long again after a split vote. At this size a time-out is 1.4 s, and one election took 3.1 | After the first time-out the ticks are short again, and grow slowly | With a time-out of 2 s, the median election in 80 went from 2.6 to 2.05 s, and the worst from 3.7 to 2.4 |
+| Clients were sent each chain twice, the second time only to say that it was open | They are not told that | Not timed |
+
+The drill had 1,000 nodes and 12,500 packets a second, with seed 1. Its times are virtual, and it charges nothing for CPU, so it cannot show the first row.
+
+| Longest wait, ms | Before | After |
+|---|---|---|
+| 3% of the machines vanish | 648 | 585 |
+| A rack does | 1,320 | 1,278 |
+| It returns | 440 | 284 |
+| A rack, and then the leader | 2,248 | 2,040 |
+
+I had expected more for the rack. Its time goes to a row of round trips that each wait behind the last one's packets: complaints, probes of the accused, probes of the survivors, previews, and the wishes to open. The probes of the survivors are a rule of the protocol.
+
+RESULTS
+
+### The commands
+
+- **`status`** had the node that it was given make a handshake with every other at once. Among 200 processes on four cores, that node was evicted for it. The questions are now paced, and the command has a member that does not lead ask them.
+- **`wait`** needed all shards whole at one moment, and even with `--no-whole` any stall began its 2 s of rest anew. Where some node is always slow, another is benched between the wait's end and the next stop anyway. So after 30 s it is enough that each shard has been whole, and only planned moves count against the rest.
+- **`verify`** compared at most 512 shards at once, and each that met a change fetched a status of its own. Both are mended, and neither was timed. Every node still has to read all its data.
+- **`partitions`** no longer asks all nodes a second time. From the code, most of its 19 s were the busiest machine's walks through cold shards. I could not repeat that without the data, and left it.
+
+Not built: a smaller form of the map than JSON, and a snapshot that waits for the end of a repair.

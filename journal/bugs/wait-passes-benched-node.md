@@ -13,3 +13,5 @@ Area: commands and monitoring. State: fixed.
 **Cost.** A rolling restart waits for each slow node to return or be replaced. Among hundreds of noisy machines it may time out.
 
 **Test.** `TestAWaitExcusesNoNodeUnlessItIsToldTo`.
+
+**Later.** At such sizes it always timed out, so it now also ends after 30 s if each shard has been whole since it began ([why](../large-failover.md#the-commands)). A node that is benched from the start, as here, still holds it up.

@@ -100,7 +100,7 @@ func TestWhatNothingCanReplaceKeepsItsPlacesAndIsNamed(t *testing.T) {
 	}
 }
 
-// The figures are those of machines whose hosts took their cores (journal/slow-racks.md).
+// Machines whose hosts took their cores have read 47 ms (journal/slow-racks.md).
 func TestAWeakMachineAmongNoisyOnesIsReplacedAndStaysOutLongerEachTime(t *testing.T) {
 	t.Parallel()
 	w := pacedWorld(t, 12, 4, 24, Options{})
@@ -131,7 +131,7 @@ func TestAnOverloadThatSomeFeelThreeTimesAsMuchEvictsNobody(t *testing.T) {
 	w.want(w.epochs() == 0, "%d epochs", w.epochs())
 }
 
-// The figures are those of machines that all lost packets.
+// Machines that all lost packets had queues like these.
 func TestTheBusiestNodeOfAnOverloadedNetworkKeepsItsPlaces(t *testing.T) {
 	w := pacedWorld(t, 12, 3, 24, Options{})
 	queued := paceOf(cluster.Trip, 0.03)
