@@ -117,12 +117,24 @@ The drill had 1,000 nodes and 12,500 packets a second, with seed 1. Its times ar
 
 I had expected more for the rack. Its time goes to a row of round trips that each wait behind the last one's packets: complaints, probes of the accused, probes of the survivors, previews, and the wishes to open. The probes of the survivors are a rule of the protocol.
 
-RESULTS
+`BenchmarkScale` had 2,800 nodes and 5,600 shards on five cores of a busy machine, with three runs of each build in turn. Its nodes have no storage and no clients.
+
+| Until all tails could commit, s | Before | After |
+|---|---|---|
+| 3% of the nodes vanish | 0.67, 0.69, 0.66 | 0.54, 0.50, 0.51 |
+| A quarter do | 1.96, 2.43, 1.58 | 1.53, 1.43, 1.38 |
+| A quarter do, with the leader | 3.34, 3.16, 3.05 | 3.46, 2.54, 3.17 |
+
+An idle leader uses 0.37 cores there, before and after. `scripts/large-failover.py` does the same with real nodes and clients, but has not run at its full size.
+
+**On 484 machines the targets were still missed.** A new leader was there after 1.2 s, and 92% of the chains were open after 2.4. But the longest waits were 4.4 s for 30 machines and 9.0 s for a quarter with the leader, against a calm 1.5.
+The last chains were again those that had lost a member to a starved host before, as 15% had. In the smaller fault the leader's own host took over half of its cores, and it kept the lead. Neither is mended.
 
 ### The commands
 
 - **`status`** had the node that it was given make a handshake with every other at once. Among 200 processes on four cores, that node was evicted for it. The questions are now paced, and the command has a member that does not lead ask them.
 - **`wait`** needed all shards whole at one moment, and even with `--no-whole` any stall began its 2 s of rest anew. Where some node is always slow, another is benched between the wait's end and the next stop anyway. So after 30 s it is enough that each shard has been whole, and only planned moves count against the rest.
+  My first version then passed a node that had hung for 35 s, as a model tester showed. A shard that has lacked more than a benched node for 2 s must now be whole again. On the 484 machines one node in 21 was slow, which is more than any wait allows.
 - **`verify`** compared at most 512 shards at once, and each that met a change fetched a status of its own. Both are mended, and neither was timed. Every node still has to read all its data.
 - **`partitions`** no longer asks all nodes a second time. From the code, most of its 19 s were the busiest machine's walks through cold shards. I could not repeat that without the data, and left it.
 

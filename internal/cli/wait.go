@@ -66,17 +66,20 @@ type gate struct {
 	// began is the time of the first status, and since is when the cluster came to rest.
 	began, since time.Time
 	// restless has the shards that have done without a node. In a large cluster some always do, so their epochs do not count there.
-	restless, wasWhole map[cluster.ShardID]bool
+	restless map[cluster.ShardID]bool
+	// wasWhole has those that have been whole, and have since lacked more than a benched node only briefly. brokenAt is when that began.
+	wasWhole map[cluster.ShardID]bool
+	brokenAt map[cluster.ShardID]time.Time
 }
 
 func (c *waitCommand) newGate() *gate {
-	return &gate{command: c, restless: map[cluster.ShardID]bool{}, wasWhole: map[cluster.ShardID]bool{}}
+	return &gate{command: c, restless: map[cluster.ShardID]bool{}, wasWhole: map[cluster.ShardID]bool{}, brokenAt: map[cluster.ShardID]time.Time{}}
 }
 
 // check returns nil when any one process can be stopped safely.
 func (g *gate) check(s *admin.Status, now time.Time) error {
 	g.began = cmp.Or(g.began, now)
-	g.note(s)
+	g.note(s, now)
 	err := cmp.Or(g.whole(s, now), g.command.running(s))
 	if g.changed(s) || err != nil && mayBench(s) == 0 {
 		g.since = now
@@ -90,12 +93,18 @@ func (g *gate) check(s *admin.Status, now time.Time) error {
 	return launch.Ready(s, nil)
 }
 
-func (g *gate) note(s *admin.Status) {
+func (g *gate) note(s *admin.Status, now time.Time) {
 	if mayBench(s) == 0 {
 		return
 	}
 	for i := range s.Shards {
-		switch shard := &s.Shards[i]; {
+		shard := &s.Shards[i]
+		if shard.Whole || shard.Benched != "" {
+			delete(g.brokenAt, shard.ID)
+		} else if g.brokenAt[shard.ID] = cmp.Or(g.brokenAt[shard.ID], now); now.Sub(g.brokenAt[shard.ID]) >= quietFor {
+			delete(g.wasWhole, shard.ID)
+		}
+		switch {
 		case shard.Whole:
 			g.wasWhole[shard.ID] = true
 		case shard.Benched != "" || slices.ContainsFunc(shard.Members, func(m admin.Member) bool { return m.StandIn }):

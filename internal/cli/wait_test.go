@@ -106,6 +106,14 @@ func TestAWaitEndsAmongSlowNodesOnceEachShardHasBeenWhole(t *testing.T) {
 				s.Whole = true
 			}
 		}, 10},
+		"one that hangs, and then catches up": {func(s *admin.Status, second int) {
+			if shard := &s.Shards[0]; 0 < second && second < 40 {
+				s.Whole, shard.Whole, shard.Members = false, false, []admin.Member{{StandIn: true}}
+				if second >= 35 {
+					shard.Benched = s.Nodes[0].Name
+				}
+			}
+		}, 40},
 		"beside one that has been out from the start": {func(s *admin.Status, second int) {
 			benchInTurn(s, second, 2)
 			s.Shards[nodes-1].Whole, s.Shards[nodes-1].Benched = false, s.Nodes[nodes-1].Name
