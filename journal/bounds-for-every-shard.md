@@ -12,7 +12,7 @@ Three doubled writes had one cause: a fact had to reach a shard that none of the
 
 One step, `Inherit`, goes to the heads. It is never logged: a head raises the loss, the check's time and the window's edge with the records that it has. So no replica learns a new record, and it works at level 2. The search for names is gone.
 
-**A late guest.** The command asks the shards when their last checks ended. If a trace is older than that, each shard that has had a check or a move goes by that time, as after a gap. It asks before it stores anything, and again after the IDs, since a check may end in between. Backups, archives and whole exports carry the check's time, so a cluster that is made from them does the same.
+**A late guest.** The command asks the shards when their last checks ended. If a trace is older than that, each shard that has had a check or a move goes by that time, as after a gap. It asks before it stores anything, and again after the IDs, since a check may end in between. Moves, backups and archives carry the check's time, so a cluster that is restored from them does the same.
 
 | Option | Why not |
 |---|---|
@@ -22,6 +22,17 @@ One step, `Inherit`, goes to the heads. It is never logged: a head raises the lo
 | Always ask all shards | No partition could be imported while any shard is down. A cluster without a loss now skips those |
 
 **Expired IDs.** The edge is the one bound on all expiring IDs of a shard, and every move and backup carries it. But raising it would end the replays of the target's own older IDs. So if the target's window reaches behind the source's edge, the command first reads the target's expiring IDs. If one is that old, it refuses, and says from when it would succeed. With equal windows it reads nothing. A marker for the whole shard would have needed no refusal, but is a new state for moves, backups and archives to carry.
+
+## A wrong guess
+
+A whole export first carried the check's time as a complete check, and one partition's export or copy carried nothing. A model tester [paid twice in three ways](bugs/check-is-trusted-elsewhere.md). The guess was that a guest always comes after its home, and apart from it.
+
+| Option | Why not |
+|---|---|
+| Keep the check complete if the target is new, and let each partition carry it | Files may be joined, so the guests in one need not be those that the check has read. It also adds a line and a race |
+| **An import, or a copy from another cluster, takes each check for one with a gap** | Chosen. It deletes a kind of line, a rule for level 2, and the exception for the import's own guests |
+
+The price is that such a shard never again answers an undated resolve of a name with "cancelled". A whole restore needs a new cluster, so it keeps the check complete.
 
 ## What no program can mend
 

@@ -30,6 +30,20 @@ Release 0.7.0 ignores that bit, so a guest whose head runs it does wait out the 
 
 Deleting the traces in the guests was the other way to erase. It needs every guest to be up, a verdict may have only the starts of their names, and the command of 0.7.0 would not do it.
 
+## What is left
+
+Three ways to pay twice had only been read from the code. Tests now show all three, and they are [known issues](../docs/decide/known-issues.md#doubled-writes).
+
+| Way | Why it stays |
+|---|---|
+| The span of the votes, above | Only the Commit could bring the exact end. The test holds the guest to the keep from the Prepare |
+| The end of an undated use frees a guest that comes back later | An erasure is one bound, so it covers all earlier uses. To erase just one, the Prepare needs a second number. Or such a trace needs an end and no deadline, which is a new bit in each hold |
+| Erasing an ID from below level 2 frees a later, lost use | That outcome has no time, and no shard keeps the time of its upgrade |
+
+The test of the second found a fourth. An unsure shard still erased at the end of a use that was older than its gap, although it may have had an earlier gap too. That exception is deleted.
+
+The same single bound leaves two kinds of names barred, which a model tester found. An unsure shard cannot free an undated use. And a restore's fence replaces a remnant of 0.7.0, which is the only record of its erasure; a step under a lock reads no row, so it cannot keep that. Both are refusals, and an operator can free the name.
+
 ## A wrong guess
 
 The first version joined an erasure's fence with the present one. That can hold an end which is yet to come, after a call from a fast clock, and so barred the name without an offer. Ten of the simulator's first 74 seeds showed it.

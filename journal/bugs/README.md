@@ -19,7 +19,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 | [Request IDs](#request-ids) | 0 | 0 | 0 | 44 |
 | [Resharding](#resharding) | 0 | 1 | 0 | 10 |
 | [Security](#security) | 1 | 2 | 0 | 11 |
-| [Several partitions](#several-partitions) | 0 | 0 | 1 | 17 |
+| [Several partitions](#several-partitions) | 0 | 0 | 1 | 18 |
 | [Storage](#storage) | 0 | 0 | 0 | 17 |
 | [Tests](#tests) | 0 | 0 | 0 | 25 |
 | [The change feed](#the-change-feed) | 0 | 0 | 0 | 20 |
@@ -531,6 +531,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 **Fixed**
 
 - [Two chains with no link between them could not trade](chains-without-a-link.md)
+- [A check was trusted in a cluster whose guests it had not read](check-is-trusted-elsewhere.md)
 - [A dead link between two chains stopped their trades](dead-link-between-heads.md)
 - [A guest that was down made a key of a sound shard unwritable](down-guest-blocks-sound-keys.md)
 - [A guest that was down stopped a Go client's other calls to the home](down-guest-fills-client.md)

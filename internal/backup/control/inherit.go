@@ -56,8 +56,7 @@ func (c *Cluster) postToEach(ctx context.Context, shards []cluster.ShardID, step
 //
 // A check that has ended could not read their parts, and their traces do not name their homes. So each shard that may have the home
 // of a lost commit goes by the time of that check, as after a gap. A check that begins later sees the gap by itself.
-// own is the time of a check that has come with the guests, and so has seen them, or zero.
-func (c *Cluster) AnnounceGuests(ctx context.Context, first, own ids.Millis) error {
+func (c *Cluster) AnnounceGuests(ctx context.Context, first ids.Millis) error {
 	// Below level 3 every check counts as having a gap.
 	if first == ids.Never || c.Newest().Level < release.Level3 {
 		return nil
@@ -73,7 +72,7 @@ func (c *Cluster) AnnounceGuests(ctx context.Context, first, own ids.Millis) err
 	answers, err := c.postToEach(ctx, up, nil)
 	var last ids.Millis
 	for _, a := range answers {
-		if a.Checked != own && first <= a.Checked+ids.MostAhead {
+		if first <= a.Checked+ids.MostAhead {
 			last = max(last, a.Checked)
 		}
 	}

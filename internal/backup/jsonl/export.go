@@ -61,7 +61,7 @@ func Export(ctx context.Context, c *control.Cluster, out io.Writer, o ExportOpti
 		wanted := engine.Selection{KeysOnly: true, Partition: []byte(partition)}
 		if o.IDs {
 			wanted, lines.edge = engine.Selection{Exported: true, Of: []byte(partition)}, part.Edge
-			lines.earliest, lines.lost = part.Earliest, part.Lost
+			lines.earliest, lines.lost = part.Earliest, part.LostElsewhere()
 			all = all.Join(part.Carried)
 		}
 		lines.enter([]byte(partition))
@@ -142,7 +142,7 @@ type lineWriter struct {
 	// edge is the oldest time of an expiring ID that the shard remembers, and window is for how long it does.
 	edge   ids.Millis
 	window time.Duration
-	// earliest is the shard's earliest call, lost as in record.Carried, and partition that of the newest line.
+	// earliest is the shard's earliest call, lost its record.Carried.LostElsewhere, and partition that of the newest line.
 	earliest, lost ids.Millis
 	partition      []byte
 	// first is the partition of the first line.

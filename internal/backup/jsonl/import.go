@@ -129,9 +129,7 @@ func (m *importer) adoptIDs(ctx context.Context) error {
 		return editor.Adopt(r.asID())
 	}))
 	if err == nil && m.bounds.firstGuest != ids.Never {
-		err = m.WithHeads(func(c *control.Cluster) error {
-			return c.AnnounceGuests(ctx, m.bounds.firstGuest, m.bounds.whole.Checked)
-		})
+		err = m.WithHeads(func(c *control.Cluster) error { return c.AnnounceGuests(ctx, m.bounds.firstGuest) })
 	}
 	stop()
 	// Clients may have acted on the refusals, and a second run would not find them.

@@ -20,7 +20,6 @@ import (
 // These names set those lines apart from the ones for one partition. They are part of the format.
 var (
 	wholeLoss  = hashed("a loss in any partition")
-	wholeCheck = hashed("a check in any partition")
 	wholeEdge  = hashed("the expired IDs of any partition")
 )
 
@@ -35,11 +34,8 @@ func (w *lineWriter) addWhole(all record.Carried) {
 	if all.Edge > ids.Millis(wire.MinDeadline) {
 		add(wholeEdge, record.MarkerBefore(partition, all.Edge, w.window).Value)
 	}
-	if all.Checked != 0 {
-		add(wholeCheck, record.LossRow(partition, all.Checked).Value)
-	}
-	if all.Lost != 0 {
-		add(wholeLoss, record.LossRow(partition, all.Lost).Value)
+	if lost := all.LostElsewhere(); lost != 0 {
+		add(wholeLoss, record.LossRow(partition, lost).Value)
 	}
 }
 
@@ -54,11 +50,9 @@ type bounds struct {
 func (b *bounds) note(r *record.Row, onePartition bool) (forItsShard bool) {
 	lost, _, edge := record.TimesOfFence(&r.Value)
 	switch name := string(r.Name); {
-	case onePartition && (name == wholeCheck || name == wholeEdge):
+	case onePartition && name == wholeEdge:
 	case !onePartition && name == wholeLoss:
 		b.whole.Lost = max(b.whole.Lost, lost)
-	case name == wholeCheck:
-		b.whole.Checked = max(b.whole.Checked, lost)
 	case name == wholeEdge:
 		b.whole.Edge = max(b.whole.Edge, edge)
 	default:
@@ -73,10 +67,6 @@ func (b *bounds) isEmpty() bool { return *b == bounds{firstGuest: ids.Never} }
 // announce comes before any line is stored.
 func (b *bounds) announce(ctx context.Context, c *control.Cluster) error {
 	step := b.whole
-	if c.Newest().Level < release.Level3 {
-		// That level cannot note a check, and takes each for one with a gap.
-		step.Lost, step.Checked = max(step.Lost, step.Checked), 0
-	}
 	if err := step.CheckTimes(record.ClockAt(time.Now())); err != nil {
 		return fmt.Errorf("a line for all partitions: %w", err)
 	} else if !c.NeedsEdge(step.Edge) {
@@ -84,7 +74,7 @@ func (b *bounds) announce(ctx context.Context, c *control.Cluster) error {
 	} else if err := c.CheckEdge(ctx, step.Edge); err != nil {
 		return err
 	}
-	if err := c.AnnounceGuests(ctx, b.firstGuest, b.whole.Checked); err != nil {
+	if err := c.AnnounceGuests(ctx, b.firstGuest); err != nil {
 		return err
 	}
 	err := c.Inherit(ctx, step)

@@ -52,8 +52,8 @@ type rewinder struct {
 	// The backup lacks the expiring IDs before edge. expiry is as of the time.
 	edge   ids.Millis
 	expiry format.Expiry
-	// lost is the time of a loss whose traces the partition may lack, or zero.
-	lost ids.Millis
+	// losses has only the Lost and the Checked of the partition's shard.
+	losses record.Carried
 	hash cluster.Hash
 	// The steps of state make the wanted keys.
 	state stepSpool

@@ -39,7 +39,7 @@ func (r *rewinder) prepare(ctx context.Context, o format.Options) (at string, er
 	}
 	if at = from.Manifest.Taken.Format(time.RFC3339); r.archive != nil {
 		r.expiry = format.Expiry{Window: end.Window, Before: ids.Millis(r.before - 1 - end.Window.Milliseconds())}
-		r.lost = max(r.lost, ids.Millis(end.Losses.At(r.before)))
+		r.losses = r.losses.Join(record.Carried{Lost: ids.Millis(end.Losses.At(r.before)), Checked: ids.Millis(min(end.Losses.Unchecked, r.before))})
 		at, err = format.LastInstant(r.before), r.scanTo(ctx, end.Number)
 	}
 	if err == nil {
@@ -68,7 +68,8 @@ func (r *rewinder) readBackup(ctx context.Context, from *control.Reading) error 
 		if m.Format >= format.PiecedFormat && !slices.ContainsFunc(file.Ranges, func(owned cluster.HashRange) bool { return owned.Has(r.hash) }) {
 			continue
 		}
-		r.floor, r.newest, r.edge, r.lost = file.Version, max(r.newest, file.Version), max(r.edge, file.Edge), max(r.lost, file.Lost)
+		r.floor, r.newest, r.edge = file.Version, max(r.newest, file.Version), max(r.edge, file.Edge)
+		r.losses = r.losses.Join(record.Carried{Lost: file.Lost, Checked: file.Checked})
 		for _, piece := range m.PiecesOf(cluster.ShardID(i)) {
 			if err := from.EachRow(ctx, piece, &r.read, r.takeRow); err != nil {
 				return err

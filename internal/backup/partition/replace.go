@@ -144,8 +144,11 @@ func (r *replacement) checkEdge(context.Context) error {
 func (r *replacement) copiedLoss() ids.Millis {
 	if !r.ids.ofCopy || r.Newest().Level < release.Level3 {
 		return 0
+	} else if r.origin == r.ID {
+		// Its shards have the times of their own checks, and have heard of every guest that came later.
+		return r.losses.Lost
 	}
-	return r.lost
+	return r.losses.LostElsewhere()
 }
 
 // checkLoss refuses a copy that would stop the updates of its whole shard for long.
@@ -161,7 +164,7 @@ func (r *replacement) announceGuest(ctx context.Context) error {
 	if !r.ids.ofCopy {
 		return nil
 	}
-	return r.AnnounceGuests(ctx, cmp.Or(r.ids.firstGuest, ids.Never), 0)
+	return r.AnnounceGuests(ctx, cmp.Or(r.ids.firstGuest, ids.Never))
 }
 
 // checkContent keeps a copy from a partition that its own restore has left unfinished.

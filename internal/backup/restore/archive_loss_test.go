@@ -96,7 +96,18 @@ func TestAnArchiveTellsOfALossThatLeavesNoGapInIt(t *testing.T) {
 	old.awaitMetric("archive", checked)
 	archiver.stop()
 
+	// The standby's backup is from before the loss, so only the archive's entries tell it of the check.
 	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
+	standby := start(t, alone)
+	standby.follow(dir)
+	standby.awaitMetric("standby", checked)
+	if standby.run("promote", "--without-archive", "--accept-loss"); !standby.cancels(home, "unused") {
+		t.Error("the standby is unsure before any guest has come")
+	}
+	if standby.importText(old.run("export", "--partition", guest)); standby.cancels(home, "still unused") {
+		t.Error("the standby is sure although a guest from before the check has come")
+	}
+
 	for _, flags := range [][]string{nil, {"--partition", home, "--as", home}} {
 		before, after := start(t, alone), start(t, alone)
 		before.run(append([]string{"restore", dir, "--at", stamp(paid)}, flags...)...)
@@ -104,7 +115,9 @@ func TestAnArchiveTellsOfALossThatLeavesNoGapInIt(t *testing.T) {
 			t.Errorf("with %q and a time before the check, the resolve gave %v", flags, err)
 		}
 		after.run(append([]string{"restore", dir}, flags...)...)
-		if lost, unused := resolve(after, "prize"), resolve(after, "unused"); !errors.Is(lost, catena.ErrTooOld) || errors.Is(unused, catena.ErrTooOld) {
+		// A copy may meet guests that the check has not read.
+		want := map[bool]error{true: catena.ErrRefused, false: catena.ErrTooOld}[flags == nil]
+		if lost, unused := resolve(after, "prize"), resolve(after, "unused"); !errors.Is(lost, catena.ErrTooOld) || !errors.Is(unused, want) {
 			t.Errorf("with %q and a time after the check, the resolves of the lost name and of a new one gave %v and %v", flags, lost, unused)
 		}
 	}

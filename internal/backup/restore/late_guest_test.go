@@ -43,11 +43,28 @@ func TestAGuestThatComesAfterItsHomesCheckKeepsItsCommitFromBeingCancelled(t *te
 		}
 		return s
 	}
-	s, copied, restored, imported, sound := recovered(), recovered(), start(t, alone), start(t, alone), start(t, alone)
-	restored.run("restore", s.backup())
-	imported.importText(s.run("export"))
+	s, copied, restored, sound := recovered(), recovered(), start(t, alone), start(t, alone)
+	// The home's shard has given it away since the check.
+	s.run("isolate", home)
+	whole, ofHome, checked := s.run("export"), s.run("export", "--partition", home), s.backup()
+	for name, bring := range map[string]func(*site){
+		"a whole export and then the guest": func(s *site) { s.importText(whole); s.importText(lines) },
+		"the guest and then a whole export": func(s *site) { s.importText(lines); s.importText(whole) },
+		"one file with both":                func(s *site) { s.importText(whole + lines) },
+		"the home alone and then the guest": func(s *site) { s.importText(ofHome); s.importText(lines) },
+		"a copy of the home and the guest":  func(s *site) { s.run("restore", checked, "--partition", home, "--as", home); s.importText(lines) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			target := start(t, alone)
+			if bring(target); target.cancels(home, "prize") {
+				t.Error("the cluster has cancelled a commit whose guest is paid")
+			}
+			check(t, target.commitOnceOpen(catena.NewTxn(home).Add("orders", 1).In(guest).Credit("gold", 1)))
+		})
+	}
+	restored.run("restore", checked)
 	copied.run("restore", backup, "--partition", guest, "--as", guest)
-	for name, s := range map[string]*site{"recovered": s, "restored": restored, "imported": imported} {
+	for name, s := range map[string]*site{"recovered": s, "restored": restored} {
 		if !s.cancels(home, "still unused") {
 			t.Errorf("the %s cluster is unsure before any guest has come", name)
 		}

@@ -70,6 +70,8 @@ type Message struct {
 	Inherited wire.Version
 	// Resumed, Lost and Copied are as in record.Carried, and zero below level 2.
 	Resumed, Lost, Copied int64
+	// Checked is too, and zero below level 3.
+	Checked int64
 	// Body has changes, or the feed's settings in an Offer, a text in a Refusal, and a Standing in a Table.
 	Body []byte
 	// Pending is a cross.Table.
@@ -86,16 +88,22 @@ const (
 	hasCopied    = 0x20
 )
 
+// checkedFollows is no verb. It comes before one, with the time in Checked.
+const checkedFollows = 0x1f
+
 // IsMessage tells an encoded message from one of package cross.
 func IsMessage(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == marker }
 
 // Append encodes m.
 func (m *Message) Append(b []byte) []byte {
-	verbAt := len(b) + 1
+	if b = append(b, marker); m.Checked != 0 {
+		b = binary.AppendUvarint(append(b, checkedFollows), uint64(m.Checked))
+	}
+	verbAt := len(b)
 	if m.Inherited == 0 {
-		b = append(b, marker, byte(m.Verb))
+		b = append(b, byte(m.Verb))
 	} else {
-		b = binary.AppendUvarint(append(b, marker, byte(m.Verb|hasInherited)), uint64(m.Inherited))
+		b = binary.AppendUvarint(append(b, byte(m.Verb|hasInherited)), uint64(m.Inherited))
 	}
 	if m.Resumed != 0 || m.Lost != 0 {
 		b[verbAt] |= hasResumed
@@ -117,6 +125,10 @@ func (m *Message) Append(b []byte) []byte {
 // Decode reads a message, which points into the input.
 func (m *Message) Decode(d *wire.Decoder) {
 	first, verb := d.Byte(), Verb(d.Byte())
+	var checked int64
+	if verb == checkedFollows {
+		checked, verb = int64(d.Uvarint()), Verb(d.Byte())
+	}
 	var inherited wire.Version
 	if verb&hasInherited != 0 {
 		verb, inherited = verb&^hasInherited, wire.Version(d.Uvarint())
@@ -133,9 +145,9 @@ func (m *Message) Decode(d *wire.Decoder) {
 		Verb: verb, From: cluster.ShardID(from), To: cluster.ShardID(to), HashRange: decodeRange(d), Nonce: d.Uvarint(), Number: wire.Version(d.Uvarint()),
 		Count: d.Uvarint(), Query: d.Uvarint(), Version: wire.Version(d.Uvarint()), Time: int64(d.Uvarint()), Doubt: cluster.Epoch(d.Uvarint()),
 		Edge: int64(d.Uvarint()), Base: wire.Version(d.Uvarint()), Earliest: int64(d.Uvarint()), Inherited: inherited, Body: d.Bytes(), Pending: d.Bytes(),
-		Resumed: resumed, Lost: lost, Copied: copied,
+		Resumed: resumed, Lost: lost, Copied: copied, Checked: checked,
 	}
-	if first != marker || verb < Offer || verb > Reach || max(from, to) >= cluster.MaxShards || min(m.Time, m.Edge, m.Earliest, resumed, lost, copied, int64(m.Version), int64(m.Base)) < 0 {
+	if first != marker || verb < Offer || verb > Reach || max(from, to) >= cluster.MaxShards || min(m.Time, m.Edge, m.Earliest, resumed, lost, copied, checked, int64(m.Version), int64(m.Base)) < 0 {
 		m.Verb = 0
 		d.Fail()
 	}

@@ -46,14 +46,16 @@ var fates = map[string]fate{
 
 func TestEachPathKeepsWhatItIsSaidTo(t *testing.T) {
 	later := record.ClockAt(startClock.Wall) + ids.RemnantLife
-	source := record.Meta{Level: release.Highest, Version: 900, Time: later, Horizon: ids.Horizon{Edge: 800}, Earliest: later - 1, Inherited: 700, Resumed: 500, Copied: 400, Gaps: record.Gaps{Unsure: 300}}
+	source := record.Meta{Level: release.Highest, Version: 900, Time: later, Horizon: ids.Horizon{Edge: 800}, Earliest: later - 1, Inherited: 700, Resumed: 500, Copied: 400, Gaps: record.Gaps{Unsure: 300, Checked: 350}}
 
 	acquire, moved := record.Move{Message: move.Message{Verb: move.Acquire, From: 1}}, record.Meta{Level: release.Highest}
 	source.Carried().PutIn(&acquire.Message)
 	header := record.Header{Level: release.Highest}
 	var reader record.Reader
 	check(t, reader.Open(header.AppendRecord(header.Append(nil), &acquire, 1), &moved))
-	must(reader.Next(nil))
+	if must(reader.Next(nil)); moved.Gaps.Checked != source.Gaps.Checked {
+		t.Errorf("a move has taken the time of a check from %d to %d", source.Gaps.Checked, moved.Gaps.Checked)
+	}
 
 	var stored engine.Summary
 	check(t, json.Unmarshal(must(json.Marshal(engine.Summary{Carried: source.Carried()})), &stored))

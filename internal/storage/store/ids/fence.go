@@ -68,9 +68,9 @@ type Stamp struct {
 //
 // The traces of such a call have no end, so this erases them. They have the time of the Prepare, which is not past Made. In a shard
 // that is unsure they stay, since an earlier use that it has lost could not be told from this one.
-func (s Stamp) RemnantAtEnd(end Millis, traced bool, unsure Millis) Remnant {
+func (s Stamp) RemnantAtEnd(end Millis, traced, unsure bool) Remnant {
 	switch {
-	case !s.Dated && traced && (unsure == 0 || s.Made < unsure):
+	case !s.Dated && traced && !unsure:
 		return Remnant{Fence{end, max(end, s.Made+1)}, Never, s.latestBeginning(0, end)}
 	case s.NeedsRemnantForGood():
 		return Remnant{Fence: Fence{end, end}, Until: Never}

@@ -25,7 +25,7 @@ type Carried struct {
 	Copied ids.Millis `json:"-"`
 	// Lost is the time of a loss of which the rows may lack traces: see Gaps.Unsure.
 	Lost ids.Millis `json:"lost_before_ms,omitzero"`
-	// Checked is as in Gaps. A move does not carry it, since any shard of the same cluster can be asked.
+	// Checked is as in Gaps.
 	Checked ids.Millis `json:"checked_ms,omitzero"`
 }
 
@@ -36,6 +36,10 @@ func (c Carried) Join(o Carried) Carried {
 		max(c.Inherited, o.Inherited), max(c.Resumed, o.Resumed), max(c.Copied, o.Copied), max(c.Lost, o.Lost), max(c.Checked, o.Checked),
 	}
 }
+
+// LostElsewhere returns the loss that the rows must go by in a cluster which has, or may get, rows from other sources.
+// A check is complete only for the guests that it could read, so there it counts as having had a gap.
+func (c Carried) LostElsewhere() ids.Millis { return max(c.Lost, c.Checked) }
 
 // Carried returns what must go wherever the shard's rows go.
 func (m *Meta) Carried() Carried {
@@ -48,6 +52,7 @@ func (m *Meta) carry(c Carried) {
 	if m.Version, m.Horizon.Edge = c.Version, c.Edge; m.Level > release.Level0 {
 		m.Time, m.Inherited, m.Resumed, m.Copied = c.Time, c.Inherited, c.Resumed, c.Copied
 		m.inheritLoss(lost)
+		m.raiseGaps(Gaps{Checked: c.Checked})
 		m.raiseEarliest(c.Earliest)
 	}
 }
@@ -55,11 +60,14 @@ func (m *Meta) carry(c Carried) {
 // PutIn is for the release of a range.
 func (c Carried) PutIn(m *move.Message) {
 	m.Version, m.Edge, m.Time, m.Earliest = c.Version, int64(c.Edge), int64(c.Time), int64(c.Earliest)
-	m.Inherited, m.Resumed, m.Copied, m.Lost = c.Inherited, int64(c.Resumed), int64(c.Copied), int64(c.Lost)
+	m.Inherited, m.Resumed, m.Copied, m.Lost, m.Checked = c.Inherited, int64(c.Resumed), int64(c.Copied), int64(c.Lost), int64(c.Checked)
 }
 
 func carriedIn(m *move.Message) Carried {
-	return Carried{m.Version, ids.Millis(m.Edge), ids.Millis(m.Time), ids.Millis(m.Earliest), m.Inherited, ids.Millis(m.Resumed), ids.Millis(m.Copied), ids.Millis(m.Lost), 0}
+	return Carried{
+		m.Version, ids.Millis(m.Edge), ids.Millis(m.Time), ids.Millis(m.Earliest),
+		m.Inherited, ids.Millis(m.Resumed), ids.Millis(m.Copied), ids.Millis(m.Lost), ids.Millis(m.Checked),
+	}
 }
 
 // BeginRestore returns the first step of a restore that brings c. The caller names the backup.

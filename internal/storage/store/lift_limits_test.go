@@ -1,0 +1,159 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/check/knownbug"
+	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
+	"example.com/catena/internal/storage/txn"
+)
+
+// isFree makes a new use of the name, which nothing should bar.
+func (b *branches) isFree() error {
+	if status := b.send(0); status != wire.Applied {
+		return fmt.Errorf("a new use got the status %d", status)
+	}
+	b.exchange()
+	return nil
+}
+
+// freeByHand is what the manual advises for a name that stays barred.
+func (b *branches) freeByHand() {
+	b.home.t.Helper()
+	b.sweepAfter(2 * time.Minute)
+	b.usesAlone(0)
+	b.forgets()
+	b.sweepAfter(2 * time.Minute)
+	b.pays(wire.Applied, "a use after the advice", 0)
+}
+
+// paysUndated uses the name with another guest, and does not tell when it began.
+func (b *branches) paysUndated(t *testing.T, keep time.Duration) {
+	t.Helper()
+	other := &branches{home: b.home, guest: newOffice(t), undated: true}
+	other.guest.clock = b.guest.clock
+	other.pays(wire.Applied, "an undated use", keep)
+}
+
+// hearsOfGap makes the home unsure of all that began until now.
+func (b *branches) hearsOfGap() {
+	b.wait(time.Second)
+	b.home.commitRecords(&record.Inherit{Lost: record.ClockAt(b.home.clock.Wall)})
+	b.wait(time.Second)
+}
+
+// A guest counts a keep from the Prepare, since it never learns the time of the outcome.
+func TestAThawEndsALostKeepNoEarlierThanItsPrepareAllows(t *testing.T) {
+	const keep, votes = time.Hour, 500 * time.Millisecond
+	thawedAt := func(sincePrepare time.Duration) wire.Status {
+		b := newBranches(t)
+		b.usesAlone(time.Second)
+		older := b.home.exported(t)
+		older.commitRecords(&record.Switch{Kind: record.Freeze})
+		b.sweepAfter(2 * time.Minute)
+		b.start(keep)
+		b.wait(votes)
+		b.exchange()
+		b.exchange()
+		b.wait(sincePrepare - votes)
+		older.clock, b.home = b.home.clock, older
+		b.home.commitRecords(&record.Switch{Kind: record.Thaw, After: 1})
+		b.sweepAfter(10 * time.Millisecond)
+		return b.send(keep)
+	}
+	if status := thawedAt(keep - votes/2); status != wire.TooOld {
+		t.Fatalf("a delivery within the keep from the Prepare got the status %d", status)
+	}
+	var broken error
+	if status := thawedAt(keep + votes/2); status != wire.TooOld {
+		broken = fmt.Errorf("a delivery within the keep from the outcome got the status %d", status)
+	}
+	knownbug.Shows(t, "a lost ID can end early by as long as its commit took", broken)
+}
+
+func TestTheEndOfAnUndatedUseFreesNoGuestAfterAnyGap(t *testing.T) {
+	for gaps := 1; gaps <= 2; gaps++ {
+		b := newBranches(t)
+		b.pays(wire.Applied, "the lost use", 0)
+		b.loseHome(t)
+		b.hearsOfGap()
+		if b.paysUndated(t, time.Minute); gaps == 2 {
+			b.hearsOfGap()
+		}
+		b.sweepAfter(time.Minute)
+		if err := b.paysAgain(); err != nil {
+			t.Errorf("after %d gaps: %v", gaps, err)
+		}
+	}
+}
+
+func TestTheEndOfAnUndatedUseFreesNoGuestThatComesBackLater(t *testing.T) {
+	b := newBranches(t)
+	b.pays(wire.Applied, "the lost use", 0)
+	late := b.guest
+	b.guest = newOffice(t)
+	b.recoverHome(t)
+	b.wait(time.Second)
+	b.paysUndated(t, time.Minute)
+	b.sweepAfter(2 * time.Minute)
+	late.clock, b.guest = b.guest.clock, late
+	b.home.commitRecords(&record.Inherit{Lost: b.home.Checked()})
+	knownbug.Shows(t, "the end of an undated use frees the guests of a use that the home does not know", b.paysAgain())
+}
+
+func TestAnUndatedNameIsFreeAfterItsEndInAShardThatHadAGap(t *testing.T) {
+	b := newBranches(t)
+	b.hearsOfGap()
+	b.undated = true
+	b.pays(wire.Applied, "the undated use", time.Minute)
+	b.undated = false
+	b.sweepAfter(time.Hour)
+	broken := b.isFree()
+	if broken != nil {
+		b.freeByHand()
+	}
+	knownbug.Shows(t, "an undated name stays barred after a gap", broken)
+}
+
+func TestErasingAUseFromLevel1LiftsNoTraceOfALaterOne(t *testing.T) {
+	b := newBranches(t)
+	b.pays(wire.Applied, "the first use", 0)
+	ops := []wire.Op{add("orders", 1), in("guest", credit("gold", 100))}
+	older, first := newOffice(t), commitAt(startClock.Wall, 1, ops...)
+	first.Spans = true
+	unstamped := record.AppendFullVerdict(nil, first, ops, &wire.Outcome{Status: wire.Applied}, nil)
+	older.commitRecords(&record.NamedID{Partition: first.Partition, Name: []byte("order"), Verdict: wire.Value{Kind: wire.Bytes, Bytes: unstamped}})
+	b.forgets()
+	b.sweepAfter(2 * time.Minute)
+	b.pays(wire.Applied, "the second use", 0)
+	older.clock, b.home = b.home.clock, older
+	b.wait(time.Second)
+	b.forgets()
+	knownbug.Shows(t, "erasing an ID from below level 2 frees a later use that is lost", b.paysAgain())
+}
+
+func TestANameThatRelease07HasFreedStaysFreeAfterARestore(t *testing.T) {
+	b := newBranches(t)
+	b.pays(wire.Applied, "the first use", 0)
+	b.sweepAfter(time.Second)
+	now, partition := record.ClockAt(b.home.clock.Wall), commitAt(startClock.Wall, 1).Partition
+	old := record.RemnantValue(ids.Remnant{Fence: ids.Fence{Gone: now, From: now}, Until: ids.Never, Erased: now})
+	b.home.commitRecords(&record.NamedID{Partition: partition, Name: record.RemnantName([]byte("order")), Verdict: old}, &record.NamedID{Partition: partition, Name: []byte("order")})
+	b.sweepAfter(time.Hour)
+	b.usesAlone(0)
+	restorer := &locker{b.home.replica, record.Lock{Owner: 1}}
+	b.home.answers(nil, restorer.take())
+	step := restorer.write(1)
+	step.IDs = []txn.Write{{Key: []byte("order")}}
+	b.home.answers(nil, step, restorer.open())
+	b.sweepAfter(time.Hour)
+	broken := b.isFree()
+	if broken != nil {
+		b.freeByHand()
+	}
+	knownbug.Shows(t, "a partition's restore bars a name that release 0.7.0 had freed", broken)
+}
