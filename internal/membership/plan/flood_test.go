@@ -51,18 +51,23 @@ func forEachQueue(t *testing.T, test func(*world, cluster.Gauge)) {
 	}
 }
 
+// floodWeakNodeTwice lets it catch up in between, and ends with a pause or a stall.
+func (w *world) floodWeakNodeTwice(load float32, g cluster.Gauge) {
+	weak := w.floodWeakNodeWith(load, g)
+	w.carry(load, 10*time.Second)
+	setPace(carrying(load, g, 0.2), weak)
+	w.run(10 * time.Second)
+	if g == cluster.Trip {
+		w.pauseFor(weak, 600*ms)
+	} else if g == cluster.Sync {
+		w.stallFor(weak, 600*ms)
+	}
+	w.run(2 * time.Second)
+}
+
 func TestTheWeakestNodeKeepsItsPlacesInAFlood(t *testing.T) {
 	forEachQueue(t, func(w *world, g cluster.Gauge) {
-		weak := w.floodWeakNode(g)
-		w.carry(floodOf(g), 10*time.Second)
-		setPace(carrying(floodOf(g), g, 0.2), weak)
-		w.run(10 * time.Second)
-		if g == cluster.Trip {
-			w.pauseFor(weak, 600*ms)
-		} else if g == cluster.Sync {
-			w.stallFor(weak, 600*ms)
-		}
-		w.run(2 * time.Second)
+		w.floodWeakNodeTwice(floodOf(g), g)
 		w.want(w.epochs() == 0, "%d epochs", w.epochs())
 	})
 }
@@ -72,9 +77,9 @@ func TestAFloodDoesNotExcuseANodeThat(t *testing.T) {
 	for name, fault := range map[string]func(*world, cluster.Gauge){
 		"stays slow after it": func(w *world, g cluster.Gauge) {
 			setPace(carrying(usualLoad, g, 0.2), w.floodWeakNode(g))
-			if floodOf(g) == diskFlood {
-				w.run(5 * time.Second) // what was written holds it up
-			}
+		},
+		"stays slow after a small one": func(w *world, g cluster.Gauge) {
+			setPace(carrying(usualLoad, g, 0.2), w.floodWeakNodeWith(floodLoad, g))
 		},
 		"falls silent":   func(w *world, g cluster.Gauge) { w.isolate(w.floodWeakNode(g)) },
 		"loses its disk": func(w *world, g cluster.Gauge) { m := w.floodWeakNode(g); m.stalledAt = w.now },
@@ -106,24 +111,15 @@ func TestAFloodDoesNotExcuseANodeThat(t *testing.T) {
 }
 
 func TestAWeakDiskKeepsItsPlacesInASmallFlood(t *testing.T) {
-	w := pacedWorld(t, 8, 4, 16, Options{})
-	var blamed error
-	if w.floodWeakNodeWith(floodLoad, cluster.Sync); w.epochs() > 0 {
-		blamed = fmt.Errorf("%d epochs", w.epochs())
-	}
-	knownbug.Shows(t, "a disk that a small flood fills beside many calls looks faulty", blamed)
-}
-
-func TestADiskThatStaysSlowAfterAFloodIsReplacedAtOnce(t *testing.T) {
-	w := pacedWorld(t, 8, 4, 16, Options{})
-	faulty := w.floodWeakNode(cluster.Sync)
-	setPace(carrying(usualLoad, cluster.Sync, 0.2), faulty)
-	var kept error
-	if w.run(3 * time.Second); w.places(faulty) > 0 {
-		kept = fmt.Errorf("after 3 s it is still in %d chains", w.places(faulty))
-	}
-	if kept != nil {
-		t.Error(kept)
+	for _, g := range []cluster.Gauge{cluster.Sync, cluster.Read} {
+		t.Run(g.String(), func(t *testing.T) {
+			w := pacedWorld(t, 8, 4, 16, Options{})
+			var blamed error
+			if w.floodWeakNodeTwice(floodLoad, g); w.epochs() > 0 {
+				blamed = fmt.Errorf("%d epochs", w.epochs())
+			}
+			knownbug.Shows(t, "a disk that a small flood fills beside many calls looks faulty", blamed)
+		})
 	}
 }
 
