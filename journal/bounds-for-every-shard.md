@@ -34,6 +34,14 @@ A whole export first carried the check's time as a complete check, and one parti
 
 The price is that such a shard never again answers an undated resolve of a name with "cancelled". A whole restore needs a new cluster, so it keeps the check complete.
 
+## A fourth bound
+
+The same tester found that the earliest call was missing from the step. A partition that had been cleared, and whose IDs were erased over an hour before, had no line, so [a late retry ran again](bugs/whole-export-lacks-earliest-call.md). Now every bound of a shard that an export has is also among the lines for all partitions. Nearly every cluster has an earliest call, so a whole import now needs all shards, and heads of this release.
+
+A script tried whole imports against the real 0.7.0. With one or two heads of that release, the command refused and stored no key. With new heads at level 2, the import succeeded and stopped the lost update.
+
+The command of 0.7.0 announces no guest, and a guest's head does not know of other shards' losses. That stays [a known issue](../docs/decide/known-issues.md#doubled-writes).
+
 ## What no program can mend
 
 Until a guest has come back, its home's cluster has nothing of the commit. A rerun in that time cannot be told from a new call.

@@ -8,7 +8,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 | Area | Open | Fixed with a limit | Not changed | Fixed |
 |---|---|---|---|---|
-| [Backups and archives](#backups-and-archives) | 0 | 2 | 1 | 70 |
+| [Backups and archives](#backups-and-archives) | 0 | 2 | 1 | 71 |
 | [Clients](#clients) | 0 | 0 | 0 | 27 |
 | [Commands and monitoring](#commands-and-monitoring) | 0 | 0 | 0 | 32 |
 | [Disk space](#disk-space) | 3 | 7 | 0 | 22 |
@@ -109,6 +109,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [Two commands left a standby's shards in different rounds](two-commands-begin-different-rounds.md)
 - [Two restores could each take some shards of a cluster](two-restores-share-a-cluster.md)
 - [A time that was never set restored the latest state](unset-time-restores-latest.md)
+- [A whole export lacked the earliest call of a partition without rows](whole-export-lacks-earliest-call.md)
 
 ## Clients
 

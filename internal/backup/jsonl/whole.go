@@ -19,8 +19,9 @@ import (
 
 // These names set those lines apart from the ones for one partition. They are part of the format.
 var (
-	wholeLoss  = hashed("a loss in any partition")
-	wholeEdge  = hashed("the expired IDs of any partition")
+	wholeLoss     = hashed("a loss in any partition")
+	wholeEarliest = hashed("the earliest call in any partition")
+	wholeEdge     = hashed("the expired IDs of any partition")
 )
 
 func hashed(text string) string { return string(new(sha256.Sum256([]byte(text)))[:]) }
@@ -33,6 +34,9 @@ func (w *lineWriter) addWhole(all record.Carried) {
 	}
 	if all.Edge > ids.Millis(wire.MinDeadline) {
 		add(wholeEdge, record.MarkerBefore(partition, all.Edge, w.window).Value)
+	}
+	if all.Earliest != 0 {
+		add(wholeEarliest, record.RemnantValue(ids.Erasure(all.Earliest)))
 	}
 	if lost := all.LostElsewhere(); lost != 0 {
 		add(wholeLoss, record.LossRow(partition, lost).Value)
@@ -50,11 +54,13 @@ type bounds struct {
 func (b *bounds) note(r *record.Row, onePartition bool) (forItsShard bool) {
 	lost, _, edge := record.TimesOfFence(&r.Value)
 	switch name := string(r.Name); {
-	case onePartition && name == wholeEdge:
+	case onePartition && (name == wholeEdge || name == wholeEarliest):
 	case !onePartition && name == wholeLoss:
 		b.whole.Lost = max(b.whole.Lost, lost)
 	case name == wholeEdge:
 		b.whole.Edge = max(b.whole.Edge, edge)
+	case name == wholeEarliest:
+		b.whole.Earliest = max(b.whole.Earliest, record.EarliestIn(&r.Value))
 	default:
 		b.firstGuest = min(b.firstGuest, record.GuestTimeIn(&r.Value))
 		return true

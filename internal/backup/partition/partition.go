@@ -54,7 +54,7 @@ type rewinder struct {
 	expiry format.Expiry
 	// losses has only the Lost and the Checked of the partition's shard.
 	losses record.Carried
-	hash cluster.Hash
+	hash   cluster.Hash
 	// The steps of state make the wanted keys.
 	state stepSpool
 	ids   rewoundIDs

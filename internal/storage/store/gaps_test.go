@@ -138,7 +138,7 @@ func TestAShardThatHearsOfALateGuestStopsItsUpdate(t *testing.T) {
 func TestAShardInheritsNoBoundFromTheFuture(t *testing.T) {
 	o := newOffice(t)
 	later := record.ClockAt(o.clock.Wall.Add(time.Hour))
-	for _, step := range []record.Inherit{{Lost: later}, {Edge: later}} {
+	for _, step := range []record.Inherit{{Lost: later}, {Edge: later}, {Earliest: later}} {
 		if _, err := o.ExecuteRecord(&step, o.now()); !errors.Is(err, record.ErrAhead) {
 			t.Errorf("%+v gave %v", step, err)
 		}

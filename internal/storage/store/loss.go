@@ -62,7 +62,7 @@ func (x *recordExecution) inherit(step *record.Inherit) error {
 	} else if err := step.CheckTimes(x.shardTime()); err != nil {
 		return err
 	}
-	x.leaveBehind(step.Lost)
+	x.leaveBehind(max(step.Lost, step.Earliest))
 	x.inheritLoss(step.Lost)
 	x.raiseGaps(record.Gaps{Checked: min(step.Checked, x.shardTime()+ids.MostAhead)})
 	x.raiseEdge(step.Edge)

@@ -109,6 +109,8 @@ func TestJudge(t *testing.T) {
 		{"a refusal that may hide a lost use", undated(resolve), State{Recorded: true, Outcome: Outcome{Refused: true}, Unchecked: noon}, Ruling{Answer: Wait}},
 		{"a refusal that does", undated(resolve), State{Recorded: true, Outcome: Outcome{Refused: true}, Trace: Trace{Began: noon}}, Ruling{Answer: MayBeLost}},
 		{"a refusal after a use that is known", undated(resolve), State{Recorded: true, Outcome: Outcome{Refused: true, Stamp: Stamp{Fence: fence}}, Trace: Trace{fence.Gone - hour, fence.Gone + minute}}, Ruling{Answer: Replay}},
+		{"a refusal after a use that was erased", undated(resolve), State{Recorded: true, Outcome: Outcome{Refused: true}, Remnant: Remnant{Until: Never, Erased: noon}, Trace: Trace{Began: noon - 1}}, Ruling{Answer: Replay}},
+		{"a refusal whose fence is past a trace without an end", undated(resolve), State{Recorded: true, Outcome: Outcome{Refused: true, Stamp: Stamp{Fence: fence}}, Trace: Trace{Began: fence.Gone - 1}}, Ruling{Answer: MayBeLost}},
 		{"a cancellation that is not sure of it", undated(resolve), recorded(Outcome{Stamp: Stamp{SureFrom: noon}}), Ruling{Answer: Unsure}},
 	} {
 		c.state.Time, c.state.Clock, c.state.Window = noon, noon, 10*minute

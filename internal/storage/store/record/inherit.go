@@ -11,8 +11,8 @@ import (
 // Inherit is the step that tells a shard what no row can, since it is about partitions that may have none. It is never
 // logged: the head makes the records that its level has. Each field only raises a bound, and is zero for nothing.
 type Inherit struct {
-	// Lost, Checked and Edge are as in Carried.
-	Lost, Checked, Edge ids.Millis
+	// These are as in Carried.
+	Lost, Checked, Edge, Earliest ids.Millis
 }
 
 func (*Inherit) kind() recordKind { return kindInherit }
@@ -20,16 +20,16 @@ func (*Inherit) kind() recordKind { return kindInherit }
 func (*Inherit) apply(*Reader) {}
 
 func (i *Inherit) append(b []byte) []byte {
-	return appendUvarints(b, uint64(i.Lost), uint64(i.Checked), uint64(i.Edge))
+	return appendUvarints(b, uint64(i.Lost), uint64(i.Checked), uint64(i.Edge), uint64(i.Earliest))
 }
 
 func (i *Inherit) decode(d *wire.Decoder) {
-	*i = Inherit{decodeMillis(d), decodeMillis(d), decodeMillis(d)}
+	*i = Inherit{decodeMillis(d), decodeMillis(d), decodeMillis(d), decodeMillis(d)}
 }
 
 // Suits reports whether a shard with this access takes the step. One that is closed to calls must still hear of guests that come to others.
 func (i *Inherit) Suits(access cluster.Access) bool {
-	return access == cluster.Unrestricted || i.Edge == 0 && (i.Lost == 0 || access != cluster.Restoring)
+	return access == cluster.Unrestricted || i.Edge == 0 && (max(i.Lost, i.Earliest) == 0 || access != cluster.Restoring)
 }
 
 // ErrAhead is for a bound that would turn away every new call for long.
@@ -37,7 +37,8 @@ var ErrAhead = errors.New("it is from a time that is over a minute ahead of this
 
 // CheckTimes returns ErrAhead or nil.
 func (i *Inherit) CheckTimes(now ids.Millis) error {
-	if max(i.Lost, i.Edge-1) > now+ids.MostAhead {
+	// An erasure sets the earliest call a minute ahead.
+	if max(i.Lost, i.Edge-1, i.Earliest-ids.MostAhead) > now+ids.MostAhead {
 		return ErrAhead
 	}
 	return nil
