@@ -286,7 +286,7 @@ The testers' scripts that were mended are as strict by reading, but for one. Tha
 | A head answers polls unconfirmed | Both tests of a head that is cut off fail |
 | The gateway reserves nothing for a large answer of the feed | The new `TestALargeAnswerOfTheFeedHasItsMemoryBeforeItIsRead` fails |
 
-These tests had been loosened earlier. Nobody else has checked what this reviewer added.
+These tests had been loosened earlier. [Another reviewer](review-last-tests-of-level-3.md) has since checked what this one added, and has gone through all that this file calls weaker.
 
 | Test | Now | By |
 |---|---|---|
