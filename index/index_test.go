@@ -81,6 +81,7 @@ func TestTables(t *testing.T) {
 	defer c.Close()
 	for name, test := range map[string]func(house){
 		"follow their records": followRecords, "are checked and repaired": checkAndRepair, "fill while in use": fillInUse, "refuse bad input": refuseBadInput,
+		"pass records that do not fit": passUnfit,
 	} {
 		t.Run(name, func(t *testing.T) { test(house{t, c, name}) })
 	}
@@ -148,4 +149,26 @@ func refuseBadInput(h house) {
 			h.Errorf("mistake %d ended with %v", i, err)
 		}
 	}
+}
+
+func passUnfit(h house) {
+	var many []string
+	for n := range 1500 {
+		many = append(many, fmt.Sprint(n))
+	}
+	plain := Table{Prefix: lots.Prefix}
+	h.put(plain, "z", "axe")
+	for key, value := range map[string]string{"a": strings.Repeat("x", 2000), "b": strings.Join(many, " ")} {
+		h.put(plain, key, value)
+		_, repaired := lots.Repair(h.Context(), h.c, h.partition)
+		put := h.try(func(run *catena.Run) error { return lots.Put(run, lots.Prefix+key, []byte(value)) })
+		for _, err := range []error{repaired, put} {
+			if err == nil || !strings.Contains(err.Error(), `"lot/`+key+`"`) {
+				h.Errorf("the record %s gives %v", key, err)
+			}
+		}
+		h.finds(Exactly("axe"), 10, "z")
+		h.update(func(run *catena.Run) error { return lots.Delete(run, lots.Prefix+key) })
+	}
+	h.has(Faults{})(lots.Check(h.Context(), h.c, h.partition))
 }

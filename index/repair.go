@@ -2,8 +2,8 @@ package index
 
 import (
 	"context"
-	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +17,7 @@ const updatesAtOnce = 32
 type Faults struct{ Missing, Stale int }
 
 // Check compares a partition's records with their entries, while they are in use. Each fault was real at some moment.
+// If any records pass the limits of an index, it still looks at all others, and then returns an error that names one.
 func (t Table) Check(ctx context.Context, c *catena.Client, partition string) (Faults, error) {
 	return t.compare(ctx, c, partition, false)
 }
@@ -31,9 +32,13 @@ func (t Table) compare(ctx context.Context, c *catena.Client, partition string, 
 	if err := t.check(t.Prefix); err != nil {
 		return f, err
 	}
+	var unfit atomic.Pointer[error]
 	f.Missing, err = sumOver(ctx, c, partition, t.Prefix, func(run *catena.Run, key string) (missing int, _ error) {
 		record, err := run.Get(key)
-		entries := t.storedEntriesOf(key, record)
+		entries, why := t.storedEntriesOf(key, record)
+		if why != nil {
+			unfit.CompareAndSwap(nil, &why)
+		}
 		if err != nil || len(entries) == 0 {
 			return 0, err
 		}
@@ -56,7 +61,7 @@ func (t Table) compare(ctx context.Context, c *catena.Client, partition string, 
 			return 0, err
 		}
 		if key := string(v.Bytes); t.check(key) == nil {
-			if record, err := run.Get(key); err != nil || slices.Contains(t.storedEntriesOf(key, record), entry) {
+			if record, err := run.Get(key); err != nil || t.hasEntry(key, record, entry) {
 				return 0, err
 			}
 		}
@@ -65,6 +70,9 @@ func (t Table) compare(ctx context.Context, c *catena.Client, partition string, 
 		}
 		return 1, nil
 	})
+	if why := unfit.Load(); err == nil && why != nil {
+		return f, *why
+	}
 	return f, err
 }
 

@@ -9,11 +9,15 @@ import (
 	"strings"
 
 	"example.com/catena"
+	"example.com/catena/internal/base/protocol/wire"
 )
 
 // Terms returns the terms under which a record is found. Terms sort as bytes, so pad numbers with zeros.
 // It must give the same for the same record in every program; to change it, give the index a new name.
 type Terms func(key string, value []byte) []string
+
+// MaxTerms is how many terms a record may have in one index. Each entry that changes is one of the run's operations.
+const MaxTerms = 200
 
 // Table describes the records under a prefix, in any partition that has some. Only its methods may change them.
 type Table struct {
@@ -32,7 +36,11 @@ func Exactly(term string) catena.Range { return catena.Range{Start: term, End: t
 
 // Put stores a record and its entries when the run commits. The key includes the prefix.
 func (t Table) Put(run *catena.Run, key string, value []byte) error {
-	if err := t.reindex(run, key, t.entriesOf(key, value)); err != nil {
+	entries, err := t.entriesOf(key, value)
+	if err != nil {
+		return err
+	}
+	if err := t.reindex(run, key, entries); err != nil {
 		return err
 	}
 	run.Put(key, value)
@@ -80,7 +88,7 @@ func (t Table) Find(run *catena.Run, index string, terms catena.Range, limit int
 	}
 	found := make([]catena.Item, len(entries))
 	for i, entry := range entries {
-		if !slices.Contains(t.storedEntriesOf(names[i], values[i]), entry.Key) {
+		if !t.hasEntry(names[i], values[i], entry.Key) {
 			return nil, fmt.Errorf("index: the record %q has changed without the index %q, which needs a repair", names[i], index)
 		}
 		found[i] = catena.Item{Key: names[i], Value: values[i]}
@@ -96,7 +104,7 @@ func (t Table) reindex(run *catena.Run, key string, entries []string) error {
 	if err != nil {
 		return err
 	}
-	before := t.storedEntriesOf(key, old)
+	before, _ := t.storedEntriesOf(key, old)
 	for _, entry := range before {
 		if !slices.Contains(entries, entry) {
 			run.Delete(entry)
@@ -126,22 +134,40 @@ func (t Table) indexPrefix(index string) string {
 }
 
 // entriesOf returns their keys, sorted. Each holds the record's key.
-func (t Table) entriesOf(key string, value []byte) (entries []string) {
+// It leaves out each index whose limits the record passes, and then returns an error too.
+func (t Table) entriesOf(key string, value []byte) (entries []string, unfit error) {
 	for index, terms := range t.Indexes {
+		var own []string
 		for _, term := range terms(key, value) {
-			entries = append(entries, t.indexPrefix(index)+escape(term)+"\x00\x00"+key)
+			own = append(own, t.indexPrefix(index)+escape(term)+"\x00\x00"+key)
+		}
+		slices.Sort(own)
+		switch own = slices.Compact(own); {
+		case len(own) > MaxTerms:
+			unfit = invalid("the record %q has over %d terms for the index %q", key, MaxTerms, index)
+		case slices.ContainsFunc(own, func(entry string) bool { return len(entry) > wire.MaxKey }):
+			unfit = invalid("the record %q has a term that makes a key of over %d bytes in the index %q", key, wire.MaxKey, index)
+		default:
+			entries = append(entries, own...)
 		}
 	}
 	slices.Sort(entries)
-	return slices.Compact(entries)
+	return entries, unfit
 }
 
-// storedEntriesOf gives a counter none, since it is no record.
-func (t Table) storedEntriesOf(key string, v catena.Value) []string {
+// storedEntriesOf gives a counter none, since it is no record. A record that is older than
+// an index may not fit it, and then has no entries there, so that it can still be replaced or deleted.
+func (t Table) storedEntriesOf(key string, v catena.Value) (entries []string, unfit error) {
 	if v.Kind != catena.Bytes {
-		return nil
+		return nil, nil
 	}
 	return t.entriesOf(key, v.Bytes)
+}
+
+// hasEntry reports whether the stored record should have that entry.
+func (t Table) hasEntry(key string, v catena.Value, entry string) bool {
+	entries, _ := t.storedEntriesOf(key, v)
+	return slices.Contains(entries, entry)
 }
 
 func invalid(format string, args ...any) error {
