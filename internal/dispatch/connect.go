@@ -81,5 +81,5 @@ func (d *Dispatcher) awaitOpen(ctx context.Context, n *link) error {
 func (n *link) isOpen() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.hangUp != nil
+	return n.conn != nil
 }

@@ -223,7 +223,11 @@ func (l *lane) due(now instant) instant {
 	if heldBack || l.misrouted || len(l.shed) > 0 {
 		return now
 	}
-	return l.worriesAt()
+	// From then on, a tick is of use only with a poll.
+	if at := l.worriesAt(); at > now {
+		return at
+	}
+	return now + urgentPeriod - tickPeriod
 }
 
 // pull appends a frame of waiting calls to b, and counts them as sent.

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -48,7 +49,8 @@ type link struct {
 	// firstReady is the first space of ready and of the writer's spare.
 	firstReady [2][2]*lane
 	started    bool
-	// hangUp is nil without a connection.
+	// conn is nil between sessions, and hangUp ends it.
+	conn   net.Conn
 	hangUp func(error)
 
 	writer   writer
@@ -157,8 +159,8 @@ func (n *link) session(keepsFailing bool) error {
 	n.progress.restart()
 	n.heard()
 	ctx, fail := context.WithCancelCause(n.life)
-	n.setHangUp(fail)
-	defer n.setHangUp(nil)
+	n.setConn(conn, fail)
+	defer n.setConn(nil, nil)
 	n.owner.standby.connected()
 	defer n.owner.standby.disconnected()
 
@@ -183,10 +185,10 @@ func (n *link) session(keepsFailing bool) error {
 	return context.Cause(ctx)
 }
 
-func (n *link) setHangUp(hangUp func(error)) {
+func (n *link) setConn(conn net.Conn, hangUp func(error)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.hangUp = hangUp
+	n.conn, n.hangUp = conn, hangUp
 }
 
 func (n *link) heard() {
@@ -208,7 +210,8 @@ func (n *link) dropIfSilent(inFlight bool, now instant) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.hangUp != nil {
+	// Bytes that lie unread show that this process is late. A handshake would make it later.
+	if n.conn != nil && !transport.HasUnread(n.conn) {
 		n.hangUp(errSilent)
 	}
 }

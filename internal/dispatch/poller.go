@@ -117,7 +117,7 @@ func (w *worry) add(to *link, quiet time.Duration) {
 	w.lasting = w.lasting || quiet >= searchAfter
 }
 
-// consider starts a poll if one is due.
+// consider starts a poll if one is due. Ticks are not punctual, so one that is nearly due counts.
 func (p *poller) consider(w *worry, now instant) {
 	period := refreshPeriod
 	if w.urgent {
@@ -131,7 +131,7 @@ func (p *poller) consider(w *worry, now instant) {
 	if w.suspects != nil && rested {
 		p.searchLocked(now)
 	}
-	if p.cluster == "" || p.polls > 0 && now-p.polledAt < max(period, p.took.period(slowestPeriod)) || !p.hasRoomLocked() {
+	if p.cluster == "" || p.polls > 0 && now-p.polledAt+tickPeriod/2 < max(period, p.took.period(slowestPeriod)) || !p.hasRoomLocked() {
 		return
 	}
 	mayFetch := rested && now-p.fetchedAt >= w.thrift

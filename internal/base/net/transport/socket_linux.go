@@ -120,7 +120,7 @@ func (s *socket) endRead(c *call, err error) (int, error) {
 // hasUnread reports whether bytes have arrived that nobody has read.
 func (s *socket) hasUnread() bool {
 	var unread int
-	_ = s.raw.Control(func(fd uintptr) { unread, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) }) // a closed socket has none
+	_ = s.rawConn().Control(func(fd uintptr) { unread, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) }) // a closed socket has none
 	return unread > 0
 }
 

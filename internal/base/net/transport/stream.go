@@ -48,6 +48,15 @@ func newStream(conn net.Conn, upgrade *bufio.Reader) *stream {
 	return s
 }
 
+// HasUnread reports whether bytes have come for a stream from Dial, and only wait for its reader. It is false where that is not known.
+func HasUnread(conn net.Conn) bool {
+	if s, ok := conn.(*stream); ok {
+		direct, ok := s.under.(*socket)
+		return ok && direct.hasUnread()
+	}
+	return false
+}
+
 func (s *stream) NetConn() net.Conn { return s.under }
 
 // Close does not say goodbye in TLS, which could wait for seconds on a peer that reads nothing.
