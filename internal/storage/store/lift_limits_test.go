@@ -136,24 +136,37 @@ func TestErasingAUseFromLevel1LiftsNoTraceOfALaterOne(t *testing.T) {
 	knownbug.Shows(t, "erasing an ID from below level 2 frees a later use that is lost", b.paysAgain())
 }
 
-func TestANameThatRelease07HasFreedStaysFreeAfterARestore(t *testing.T) {
-	b := newBranches(t)
-	b.pays(wire.Applied, "the first use", 0)
-	b.sweepAfter(time.Second)
-	now, partition := record.ClockAt(b.home.clock.Wall), commitAt(startClock.Wall, 1).Partition
-	old := record.RemnantValue(ids.Remnant{Fence: ids.Fence{Gone: now, From: now}, Until: ids.Never, Erased: now})
-	b.home.commitRecords(&record.NamedID{Partition: partition, Name: record.RemnantName([]byte("order")), Verdict: old}, &record.NamedID{Partition: partition, Name: []byte("order")})
-	b.sweepAfter(time.Hour)
-	b.usesAlone(0)
-	restorer := &locker{b.home.replica, record.Lock{Owner: 1}}
-	b.home.answers(nil, restorer.take())
-	step := restorer.write(1)
-	step.IDs = []txn.Write{{Key: []byte("order")}}
-	b.home.answers(nil, step, restorer.open())
-	b.sweepAfter(time.Hour)
-	broken := b.isFree()
-	if broken != nil {
-		b.freeByHand()
+func TestANameThatRelease07HasFreedStaysFreeAfterARestoreOrAnImport(t *testing.T) {
+	partition, name := commitAt(startClock.Wall, 1).Partition, []byte("order")
+	for way, replace := range map[string]func(*branches){
+		"restore": func(b *branches) {
+			b.usesAlone(0)
+			restorer := &locker{b.home.replica, record.Lock{Owner: 1}}
+			b.home.answers(nil, restorer.take())
+			step := restorer.write(1)
+			step.IDs = []txn.Write{{Key: name}}
+			b.home.answers(nil, step, restorer.open())
+		},
+		"import": func(b *branches) {
+			later := record.RemnantValue(ids.Erasure(record.ClockAt(b.home.clock.Wall)))
+			b.home.adopts(&record.Row{Kind: record.NamedIDRow, Partition: partition, Name: record.RemnantName(name), Value: later})
+		},
+	} {
+		t.Run(way, func(t *testing.T) {
+			b := newBranches(t)
+			b.pays(wire.Applied, "the first use", 0)
+			b.sweepAfter(time.Second)
+			now := record.ClockAt(b.home.clock.Wall)
+			old := record.RemnantValue(ids.Remnant{Fence: ids.Fence{Gone: now, From: now}, Until: ids.Never, Erased: now})
+			b.home.commitRecords(&record.NamedID{Partition: partition, Name: record.RemnantName(name), Verdict: old}, &record.NamedID{Partition: partition, Name: name})
+			b.sweepAfter(time.Hour)
+			replace(b)
+			b.sweepAfter(time.Hour)
+			broken := b.isFree()
+			if broken != nil {
+				b.freeByHand()
+			}
+			knownbug.Shows(t, "a later remnant bars a name that release 0.7.0 had freed", broken)
+		})
 	}
-	knownbug.Shows(t, "a partition's restore bars a name that release 0.7.0 had freed", broken)
 }
