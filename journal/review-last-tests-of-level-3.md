@@ -1,6 +1,6 @@
 # The last changed tests of level 3
 
-A model reviewer checked tests that it had not written or changed. "Ran" means that it planted a fault and saw the test fail. One test was weaker and is restored, and so are the two about floods of a disk. None of this showed a bug in the product.
+A model reviewer checked tests that it had not written or changed. "Ran" means that it planted a fault and saw the test fail. One test was weaker and is restored, and so are the two about floods of a disk. Two more are weaker because the product has changed on purpose. None of this showed a bug in the product.
 
 ## Traces and imports
 
@@ -22,6 +22,14 @@ A model reviewer checked tests that it had not written or changed. "Ran" means t
 |---|---|---|
 | A replica's test of a lifetime's start replaces the store's | Stricter about the promise: the call's arrival is now stale too. It fails if the head does not read its clock for the entry. The old one also bounded the deadline from above, which two contract tests do | Ran |
 | The tests of damage have a disk of 4 GiB | As strict. No harm, check or wait has changed, and they no longer depend on the machine's free space. A log that grows while a peer is away now stops at about half a gigabyte | Read |
+
+## Slow racks and waits
+
+| Change | Verdict | By |
+|---|---|---|
+| `TestNobodyIsToBlameFor` loses "a distant rack" | **Weaker, with the product.** By default a distant rack of four is now replaced, as the changelog says. One of three must still keep its places, for half a minute. Nothing tested the advice to raise `--slow-from`, so the old case is back with that option. It fails with the default | Ran |
+| `TestAWaitExcusesNoNodeUnlessItIsToldTo` asks a new gate | **Narrower, with the product.** It covers only the first 30 s, since a wait among 50 nodes or more may then end beside slow ones. A new test has the exact second in four cases. It fails if a shard need never have been whole, if the 30 s are skipped, or if a long absence is forgotten | Ran |
+| The other tests of `wait` and `verify` | As strict. They have one more case and new arguments | Read |
 
 ## Seven rows that nobody else had checked
 

@@ -60,6 +60,14 @@ func TestASlowRackReturnsOnlyIfTheOthersStayAsSlow(t *testing.T) {
 	w.awaitWhole(15 * time.Second)
 }
 
+func TestADistantFourthRackKeepsItsPlacesBelowARaisedSlowFrom(t *testing.T) {
+	t.Parallel()
+	w := pacedWorld(t, 12, 4, 24, Options{Detection: Detection{SlowFrom: 40 * ms}})
+	setPace(paceOf(cluster.Trip, 0.03), w.rack("rack1")...)
+	w.run(time.Minute)
+	w.want(w.epochs() == 0, "%d epochs", w.epochs())
+}
+
 func TestWhatNothingCanReplaceKeepsItsPlacesAndIsNamed(t *testing.T) {
 	onFullCores := func(g cluster.Gauge, reading float32) *cluster.Pace {
 		p := paceOf(g, reading)
