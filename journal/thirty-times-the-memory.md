@@ -61,3 +61,27 @@ Even all the cache that it could want left the node at two to three times the li
 Seven further ways followed on that data, among them later flushes, one call in each read's group, and counters cached at a login. Nearly all were overloaded, and so was the first way when I repeated it. **That sitting measured the data's age, and not the switches.** The collector's debt had grown from 0.4 GB to 3, and the files of IDs must have too. I did not tell the two apart.
 
 I had expected many saves to miss their drafts and be written twice. It was 2 to 9% of them, so nothing was done about it.
+
+## The other cases
+
+Crowded, with 6 GB and two steps of 7 s at 15,000/s. All three passed their audits. The runs are too short for the named IDs to leave the memory, and none has a score.
+
+| Case | File reads a trade | Trades' p99, ms | A bare sync's p99 |
+|---|---|---|---|
+| Keys that come and go | 0.6, 1.2 | 7.6, 18 | 1.2, 1.8 |
+| Named IDs | 1.6, 0.9 | 25, 11 | 15, 3.3 |
+| Uneven realms, and 15 shards | 3.5, 0.8 | 22, 11 | 7.1, 4.6 |
+
+Offered 60,000/s for 8 s, a crowded node applied 58,000 trades a second, with a median of 140 ms, and shed most saves. No call failed in the next step, at 25,000/s.
+
+## What stands in the way
+
+**The target is missed.** On a quiet machine 30,000/s had a p99 of 8.6 to 26 ms in turns of 3 s, and no run held 40,000.
+
+- **The processor, and not the disk.** At 40,000/s a trade takes 70 to 80 µs, which is 3 of the 4 cores, while a bare sync's p99 is 2 to 3 ms. The profile is flat: the loops take 42%, and reads for calls, collection, merges and Go's collector 9 to 11% each.
+- **Go's collections.** In a trace, each was an episode of 25 to 60 ms in which commits took over 6 ms. Even one in two seconds so decides the p99. In an overload the heap has 112 MB alive under a goal of 135, and is collected every 40 ms.
+- **Saves fill the memtables,** so a shard flushes two or three times a second, and each flush is a layer. A merge then rewrites a base level of 91 to 98 MB for 15 to 22 MB of level 0. That is 1 to 2 KB of the 7 to 8 that a trade writes, where the target is 7. A base level that follows the size of level 0 should halve it, but its first change reshapes all levels. Saves that leave the memory once they are in a draft would remove the cause.
+- **Work that still grows with the files.** Each flush and each rewrite lists all of its shard's tables. The first census after a start reads every pack, and nothing is collected before it ends.
+- **A large debt is paid at the trades' cost.** The runs that began with 2 GB of it were overloaded at 30,000/s, although the host stole CPU from those too.
+
+Not done: a durable record of dead saves, smaller filters and indexes, Pebble's own separation of values, and copies that give way to trades. Not measured: three replicas, half an hour of load, and a return or a rebuild at this size.
