@@ -37,7 +37,7 @@ var grace = [...]time.Duration{newcomer: 250 * time.Millisecond, guest: 5 * time
 // handshakeGrace is that of a newcomer from when the server has answered its first bytes.
 const handshakeGrace = 2 * time.Second
 
-// searchEvery follows a search that has found no connection to close. In a crowd each goes through thousands that wait for their turn.
+// searchEvery is the least time between two searches for connections to close. In a crowd each goes through thousands that wait for their turn.
 const searchEvery = 25 * time.Millisecond
 
 // port accepts only as many sockets as it has files and memory for. Clients and operators
@@ -55,8 +55,6 @@ type port struct {
 	closed            chan struct{}
 	close             sync.Once
 	turns             turns
-	// searchedAt is the time of that search. Only Accept uses it.
-	searchedAt time.Time
 
 	mu   sync.Mutex
 	open int
@@ -65,6 +63,9 @@ type port struct {
 	// members lists each class's *accepted, the oldest first.
 	members [gone]list.List
 	holders map[identity]*holder
+	// late is what is left of the search at searchedAt, the oldest first.
+	late       []*accepted
+	searchedAt time.Time
 }
 
 // accepted is a socket of a port.
@@ -130,12 +131,7 @@ func (p *port) awaitRoom(a *accepted) bool {
 		if late && !isServer {
 			return false
 		}
-		var expendable *accepted
-		if time.Since(p.searchedAt) >= searchEvery {
-			if expendable = p.expendable(); expendable == nil {
-				p.searchedAt = time.Now()
-			}
-		}
+		expendable := p.expendable()
 		if expendable == nil && isServer {
 			expendable = p.oldestStranger()
 		}
@@ -191,14 +187,28 @@ func (p *port) oldestStranger() *accepted {
 func (p *port) expendable() *accepted {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for class, safe := range grace {
-		for e := p.members[class].Front(); e != nil && time.Since(e.Value.(*accepted).since) > safe; e = e.Next() {
-			if a := e.Value.(*accepted); a.isLateLocked() {
-				return a
+	now := time.Now()
+	if now.Sub(p.searchedAt) >= searchEvery {
+		p.late, p.searchedAt = nil, now
+		for class := range grace {
+			for e := p.members[class].Front(); e != nil && e.Value.(*accepted).isPastGraceLocked(now); e = e.Next() {
+				if a := e.Value.(*accepted); a.isLateLocked() {
+					p.late = append(p.late, a)
+				}
 			}
 		}
 	}
+	for len(p.late) > 0 {
+		a := p.late[0]
+		if p.late = p.late[1:]; a.isPastGraceLocked(now) && a.isLateLocked() {
+			return a
+		}
+	}
 	return nil
+}
+
+func (a *accepted) isPastGraceLocked(now time.Time) bool {
+	return a.class <= guest && now.Sub(a.since) > grace[a.class]
 }
 
 // isLateLocked leaves out a newcomer that waits for the server, or is in its handshake.
