@@ -56,7 +56,8 @@ func (x *extender) callLocked() {
 	}
 }
 
-// mayUseLoopLocked allows one loop at a time, so a disk that stalls holds up no other.
+// mayUseLoopLocked allows one loop at a time, so a disk that stalls takes no other. The pool's spare loop is for the log's
+// rounds, so the task does not call Block, and a loop that stays in it is relieved. With one core, other tasks may wait for that.
 func (x *extender) mayUseLoopLocked() bool {
 	d := &x.shard.log.drafts
 	return d.usualWrite < briefExtension && !d.inLoop && x.shard.extensions[0].size <= largestInLoop

@@ -150,6 +150,26 @@ func TestADraftThatStallsInALoopHoldsUpOnlyItsShard(t *testing.T) {
 			close(stall)
 		}
 	}
+	// The log's writer would stall too, and take the last loop.
+	blocked, ran := make(chan struct{}), make(chan struct{})
+	var writer *rounds.Task
+	writer = pool.NewTask(func(time.Time) {
+		writer.Block(func() {
+			close(blocked)
+			<-ran
+		})
+	})
+	awaitRelieved := func(task *rounds.Task, done chan struct{}) {
+		for task.Wake(); ; pool.Relieve() {
+			select {
+			case <-done:
+				return
+			case <-time.After(time.Millisecond):
+			}
+		}
+	}
+	awaitRelieved(writer, blocked)
+	awaitRelieved(pool.NewTask(func(time.Time) { close(ran) }), ran)
 	for other := draft(1); l.Shard(1).Synced() < other; time.Sleep(time.Millisecond) {
 		pool.Relieve()
 	}

@@ -25,7 +25,8 @@ const (
 const briefBlock = 50 * time.Microsecond
 
 // Task is work that runs once after any number of wakes, and never on two loops
-// at once. It must not block, and should leave long work to further runs. A nil task ignores wakes.
+// at once. It should leave long work to further runs, and waits only in Block. Otherwise it keeps its
+// loop until Relieve replaces that, which suits only a call that is nearly always brief. A nil task ignores wakes.
 type Task struct {
 	pool *Pool
 	// wanted changes under the pool's lock, which also guards running and blocked.
