@@ -176,6 +176,7 @@ func (n *node) collectCalls(s monitor.Scrape) {
 		s.Gauge("shard_missing_entries", "Committed entries that the replica lacks.", float64(r.Missing), "shard", shard)
 	}
 	s.Metric(n.replicas.CommitTimes())
+	s.Metric(n.replicas.ReadTimes())
 	away := &n.replicas.Front.TurnedAway
 	for reason, calls := range map[string]uint64{"wrong_node": away.WrongNode.Load(), "overloaded": away.Overloaded.Load(), "deadline": away.TooLate.Load()} {
 		s.Counter("calls_turned_away_total", "Calls that were answered without being run, and may be retried.", float64(calls), "reason", reason)

@@ -31,6 +31,7 @@ type Options struct {
 	CopyRate    bytesize.Size `default:"320MiB" placeholder:"SIZE" help:"Bytes a second that this node sends to replicas that are catching up."`
 	SplitAt     bytesize.Size `default:"64GiB" placeholder:"SIZE" help:"Size at which a shard is split in two, or 0 for never. Give all nodes the same."`
 	VerifyEvery time.Duration `default:"24h" help:"How often each shard's replicas compare checksums in the background."`
+	SlowCall    time.Duration `default:"50ms" help:"Time in the node from which a call is logged as slow, or 0 for never."`
 
 	transport.Network `embed:""`
 }
@@ -82,6 +83,8 @@ func (o *Options) complete() (err error) {
 		return fmt.Errorf("--copy-rate is %v; it must be at least %v", o.CopyRate, bytesize.MiB)
 	case o.VerifyEvery <= 0:
 		return fmt.Errorf("--verify-every is %v; it must be positive", o.VerifyEvery)
+	case o.SlowCall < 0:
+		return fmt.Errorf("--slow-call is %v; it cannot be negative", o.SlowCall)
 	}
 	return o.CheckServer(o.Advertise)
 }

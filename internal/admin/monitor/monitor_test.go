@@ -54,7 +54,7 @@ func (r *rig) checkEndpoints() {
 
 // checkMetrics also holds the alert rules, the dashboard and the manual to the metrics that exist.
 func (r *rig) checkMetrics() {
-	for _, name := range []string{"catena_shard_writes_total", "catena_shard_reads_total", "catena_commit_duration_seconds_count", "catena_disk_written_bytes_total"} {
+	for _, name := range []string{"catena_shard_writes_total", "catena_shard_reads_total", "catena_commit_duration_seconds_count", "catena_read_duration_seconds_count", "catena_disk_written_bytes_total"} {
 		r.awaitRise(name)
 	}
 	metrics := r.await(r.metrics, `catena_cluster_shards{condition="whole"} 6`, `rack="<script>alert(\"1\")</script>"`)

@@ -10,6 +10,9 @@ import (
 
 // Answers gathers replies, so that each run of them for one client is one frame.
 type Answers struct {
+	// Oldest is for the user to set. It is forgotten when the answers are sent.
+	Oldest Sample
+
 	encoded []byte
 	runs    []run
 	calls   int
@@ -83,6 +86,7 @@ func (a *Answers) SendInstead(shard cluster.ShardID, reply []byte) {
 
 func (a *Answers) reset() {
 	clear(a.runs)
+	a.Oldest.Client = nil
 	a.encoded, a.runs, a.calls = a.encoded[:0], a.runs[:0], 0
 	if cap(a.encoded) > 2*wire.Large {
 		a.encoded = nil

@@ -9,6 +9,7 @@ import (
 // refuse gives each of the calls the one reply, and returns the emptied slice.
 func (r *replica) refuse(calls []store.Call, reply []byte) []store.Call {
 	for i := range calls {
+		r.noteAnswer(&calls[i], reply)
 		r.immediate.Add(&calls[i], reply)
 	}
 	r.set.Front.TurnedAway.Count(reply, len(calls))
@@ -25,6 +26,7 @@ func (r *replica) takeCalls(calls []store.Call, held *buffer.Retained, q *front.
 	}
 	for i := kept; i < len(calls); i++ {
 		if r.noteAwaited(&calls[i]); calls[i].Deadline < r.now {
+			r.noteAnswer(&calls[i], front.TooLate)
 			r.immediate.Add(&calls[i], front.TooLate)
 			continue
 		}

@@ -191,6 +191,7 @@ func (l *lineup) postpone(r *replica) {
 
 // dismiss ends a call that has had no effect.
 func (r *replica) dismiss(call *store.Call, reply []byte) {
+	r.noteAnswer(call, reply)
 	r.immediate.Add(call, reply)
 	r.set.Front.TurnedAway.Count(reply, 1)
 	// Without a store, the holds of its calls have ended with it.

@@ -144,9 +144,9 @@ func (s *Set) Readings() []Reading {
 // CommitTimes is a histogram of how long the node's entries took from proposal to answer.
 func (s *Set) CommitTimes() prometheus.Metric { return s.commitTimes }
 
-func newCommitTimes() prometheus.Histogram {
-	return prometheus.NewHistogram(prometheus.HistogramOpts{
-		Name: "catena_commit_duration_seconds", Help: "Time from the execution of a batch of writes to its answers.",
-		Buckets: prometheus.ExponentialBuckets(250e-6, 2, 17),
-	})
+// ReadTimes is a histogram of how long the oldest of each step's reads took from arrival to answer.
+func (s *Set) ReadTimes() prometheus.Metric { return s.readTimes }
+
+func newTimes(name, help string) prometheus.Histogram {
+	return prometheus.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(250e-6, 2, 17)})
 }

@@ -36,6 +36,8 @@ type reads struct {
 	ready lineup
 	// answer is answerRead, bound once.
 	answer func(*store.Call, []byte)
+	// earliest is the first arrival among the reads that this step has answered.
+	earliest time.Duration
 	// consumers wait for confirmations too.
 	consumers []confirmation
 }
@@ -44,6 +46,7 @@ type reads struct {
 type readRound struct {
 	number                chain.ReadRound
 	calls, buffers, bytes int
+	began                 time.Duration
 }
 
 // serve answers confirmed reads, at least one group of them, and starts the next round.
@@ -56,6 +59,9 @@ func (rs *reads) serve(r *replica) {
 	}
 	for rs.due(r) {
 		due := rs.rounds[0]
+		for i := range due.calls {
+			rs.confirming[i].Confirming = r.now - due.began
+		}
 		l.arrived, l.buffers = append(l.arrived, rs.confirming[:due.calls]...), append(l.buffers, rs.buffers[:due.buffers]...)
 		rs.confirming, rs.buffers = slices.Delete(rs.confirming, 0, due.calls), slices.Delete(rs.buffers, 0, due.buffers)
 		rs.rounds, rs.began = slices.Delete(rs.rounds, 0, 1), r.now
@@ -63,12 +69,16 @@ func (rs *reads) serve(r *replica) {
 	if l.backlog() > 0 {
 		r.budget = min(r.budget, readsTurn)
 	}
+	rs.earliest = math.MaxInt64
 	for first := true; len(l.arrived)+l.backlog() > 0 && (first || r.budget > 0); first = false {
 		calls := l.next(r, readGroup)
 		if len(calls) == 0 {
 			break
 		}
 		l.ran(r, r.answerReads(calls))
+	}
+	if rs.earliest != math.MaxInt64 {
+		r.set.readTimes.Observe(max(r.now-rs.earliest, 0).Seconds())
 	}
 	r.more = r.more || len(l.arrived) > 0
 	if l.postpone(r); len(rs.rounds) < mostRounds {
@@ -119,7 +129,7 @@ func (rs *reads) confirm(r *replica) {
 		rs.buffers = rs.buffers[:buffers]
 		return
 	}
-	round := readRound{number: r.chain.Confirm(), calls: len(rs.confirming) - calls, buffers: len(rs.buffers) - buffers}
+	round := readRound{number: r.chain.Confirm(), calls: len(rs.confirming) - calls, buffers: len(rs.buffers) - buffers, began: r.now}
 	round.bytes = requestBytes(rs.confirming[calls:])
 	if rs.rounds = append(rs.rounds, round); len(rs.rounds) == 1 {
 		rs.began = r.now
@@ -144,6 +154,8 @@ func (r *replica) answerRead(call *store.Call, reply []byte) {
 	} else if c.WantsElsewhere(len(reply)) {
 		reply = longAnswer
 	}
+	r.reads.earliest = min(r.reads.earliest, call.Arrived)
+	r.noteAnswer(call, reply)
 	if len(reply) >= wire.Large {
 		c.AnswerLarge(r.shard, call, reply)
 		return

@@ -57,6 +57,8 @@ type Options struct {
 	// Fatal stops the node, by ending the context that Start was given.
 	Fatal  func(error)
 	Logger *slog.Logger
+	// SlowCall is the time from which a call is logged, or zero for never.
+	SlowCall time.Duration
 	// Observer may be nil.
 	Observer Observer
 }
@@ -105,8 +107,8 @@ type Set struct {
 	// passedOverdrafts counts those that stuck heads have passed on. See probe.
 	passedOverdrafts atomic.Uint64
 
-	commitTimes prometheus.Histogram
-	limits      limits
+	commitTimes, readTimes prometheus.Histogram
+	limits                 limits
 	// Joiners need a permit to fetch from other nodes' logs, and one to apply.
 	fetchPermits, applyPermits permits
 	replays                    replays
@@ -127,7 +129,9 @@ func Start(ctx context.Context, o Options) (*Set, error) {
 	s.Front = front.NewServer(ctx, front.Options{
 		Ledger: o.Ledger, Rounds: o.Rounds, Now: o.Scheduler.Now, Started: s.started, Queues: s.queuesOf, Share: s.share,
 	})
-	s.commitTimes, s.asidePermits = newCommitTimes(), newPermits(o.Scheduler)
+	s.commitTimes = newTimes("catena_commit_duration_seconds", "Time from the execution of a batch of writes to its answers.")
+	s.readTimes = newTimes("catena_read_duration_seconds", "Time from the first arrival in a batch of reads to its answers.")
+	s.asidePermits = newPermits(o.Scheduler)
 	s.appending = semaphore.NewWeighted(wal.MostAtOnce)
 	s.shelves.init(o.Ledger.Floor(), o.Sizes.MostShare)
 	s.replicas.Store(&map[cluster.ShardID]*replica{})

@@ -10,6 +10,7 @@ import (
 	"example.com/catena/internal/base/fault"
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/move"
@@ -192,6 +193,9 @@ func (r *replica) answerWrite(call *store.Call, reply []byte) {
 		r.leases.moved.Take(lease)
 	}
 	r.audit(call, reply)
+	if oldest := &r.writes.executed.Oldest; oldest.Client == nil || call.Arrived < oldest.Arrived {
+		oldest.Take(call, reply)
+	}
 	r.writes.executed.Add(call, reply)
 }
 
@@ -258,6 +262,7 @@ func (r *replica) committed(at cluster.Position) {
 	} else {
 		w.answerBytes -= w.proposed[0].answers.Bytes()
 		w.calls -= w.proposed[0].answers.Calls()
+		r.noteEntry(&w.proposed[0])
 		w.proposed[0].answers.Send(r.shard)
 		r.post(w.proposed[0].letters.Open())
 		r.postMoves(w.proposed[0].moves)
@@ -281,6 +286,8 @@ func (r *replica) stepDown() {
 		if then := w.proposed[i].then; then != nil {
 			then(errDeposed)
 		}
+		w.proposed[i].answers.Oldest.Status = wire.Unknown
+		r.noteEntry(&w.proposed[i])
 		w.proposed[i].answers.SendInstead(r.shard, front.Unknown)
 	}
 	w.proposed, w.answerBytes, w.calls = nil, 0, 0

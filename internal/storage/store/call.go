@@ -15,11 +15,11 @@ import (
 	"example.com/catena/internal/storage/txn"
 )
 
-// Call is a client's request. Origin, Tag and Deadline are the caller's. Arrived is on the clock of Now.Mono.
+// Call is a client's request. Origin, Tag, Deadline and Confirming are the caller's. Arrived is on the clock of Now.Mono.
 type Call struct {
-	Origin            any
-	Tag               wire.Tag
-	Arrived, Deadline time.Duration
+	Origin                        any
+	Tag                           wire.Tag
+	Arrived, Deadline, Confirming time.Duration
 	// Request is an encoded wire.Request, not yet checked. A parked call has its own copy, until its reply.
 	Request []byte
 
@@ -53,6 +53,9 @@ func (c *Call) Refetched() bool { return c.fetch != nil && c.fetch.repeats }
 
 // Slow reports whether the call has taken its time by being long or large, rather than by waiting behind others.
 func (c *Call) Slow() bool { return c.long != nil || c.claim != nil && c.claim.awaited > 0 }
+
+// Crossed reports whether the call has waited for a hold or a vote, or spans partitions.
+func (c *Call) Crossed() bool { return c.turn != nil }
 
 // touchAhead is about how many keys are prepared, and their memory touched, before any is used.
 const touchAhead = 96
