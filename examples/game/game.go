@@ -1,4 +1,4 @@
-// Package game has the examples of docs/build/modelling.md: a wallet, unique items, an auction house, a leaderboard, a session lock and a feed consumer.
+// Package game has the examples of docs/build/modelling.md: a wallet, unique items, an auction house, a leaderboard, a session lock and two feed consumers.
 package game
 
 import "example.com/catena"

@@ -91,7 +91,7 @@ func TestGame(t *testing.T) {
 	t.Cleanup(client.Close)
 	for name, test := range map[string]func(*testing.T, Game){
 		"wallet": testWallet, "items": testItems, "auction": testAuction, "leaderboard": testLeaderboard, "session": testSession,
-		"history": testHistory,
+		"history": testHistory, "owners": testOwners,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -235,5 +235,42 @@ func testHistory(t *testing.T, g Game) {
 		if consumer.Wait(); !slices.Equal(got, want) {
 			t.Fatalf("the history is %v, want %v", got, want)
 		}
+	}
+}
+
+// The realms' changes come in the worst order: the last buyer's first, and the first seller's last.
+func testOwners(t *testing.T, g Game) {
+	ctx, all := t.Context(), players(t, g, 6)
+	must(t, g.Forge(ctx, catena.NewExpiringID(), all[0], "lamp", nil))
+	sell := func(from, to int) { must(t, g.Sell(ctx, catena.NewExpiringID(), all[from], all[to], "lamp", 1)) }
+	deliver := func(realmOf Player) {
+		// These reads wait until the guests have their parts of the sales.
+		holdings(t, g, all, "lamp")
+		feed, err := g.Changes(ctx, catena.FromOldest(), &catena.FeedOptions{Partition: realmOf.Realm})
+		must(t, err)
+		defer feed.Close()
+		for !feed.CaughtUp() {
+			transactions, err := feed.Next(ctx)
+			must(t, err)
+			for i := range transactions {
+				must(t, g.noteOwners(ctx, &transactions[i]))
+			}
+		}
+	}
+	deliver(all[0])
+	sell(0, 2)
+	sell(2, 3)
+	sell(3, 4)
+	if owner, err := g.Owner(ctx, "lamp"); !errors.Is(err, ErrNoOwner) {
+		t.Errorf("behind the feed, the owner is %v: %v", owner, err)
+	}
+	for _, i := range []int{4, 2, 0, 2} {
+		deliver(all[i])
+		if owner, err := g.Owner(ctx, "lamp"); err != nil || owner != all[4] {
+			t.Errorf("after the changes of %s, the owner is %v: %v", all[i].Realm, owner, err)
+		}
+	}
+	if holders, err := g.Count(ctx, "owners/lamp", catena.Prefix("")); err != nil || holders != 1 {
+		t.Errorf("%d candidates are left: %v", holders, err)
 	}
 }

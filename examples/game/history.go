@@ -15,8 +15,11 @@ const (
 )
 
 // KeepHistory follows the change feed until an error, and goes on from there when it is called again.
-func (g Game) KeepHistory(ctx context.Context) error {
-	saved, err := g.Get(ctx, consumers, "history")
+func (g Game) KeepHistory(ctx context.Context) error { return g.follow(ctx, "history", g.noteGold) }
+
+// follow gives note each transaction that changes a player. It saves its place only afterwards, so note may get one again.
+func (g Game) follow(ctx context.Context, name string, note func(context.Context, *catena.Transaction) error) error {
+	saved, err := g.Get(ctx, consumers, name)
 	if err != nil {
 		return err
 	}
@@ -32,10 +35,10 @@ func (g Game) KeepHistory(ctx context.Context) error {
 	for {
 		transactions, err := feed.Next(ctx)
 		for i := 0; i < len(transactions) && err == nil; i++ {
-			err = g.noteGold(ctx, &transactions[i])
+			err = note(ctx, &transactions[i])
 		}
 		if err == nil {
-			_, err = g.Commit(ctx, catena.NewTxn(consumers).Put("history", []byte(feed.Cursor())))
+			_, err = g.Commit(ctx, catena.NewTxn(consumers).Put(name, []byte(feed.Cursor())))
 		}
 		if err != nil {
 			return err
