@@ -2,7 +2,7 @@
 
 Release 0.7.0 had 26 scripts that showed a loss, a wrong answer or an outage. This entry has what spans the fixes: how they were checked, what the checks found, and what is open. Each mechanism has [its own entry](README.md). (h) marks what only another model saw.
 
-An earlier attempt had left its fixes on a branch that no longer exists. Of its testers' four finds, only the number is on record, so they could not be taken up.
+An earlier attempt's fixes were never merged. Of its model testers' four finds, only the number is on record, so they could not be taken up.
 
 ## New mechanisms bring new bugs
 

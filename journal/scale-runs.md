@@ -252,7 +252,7 @@ Kestrel's 120 machines have three questions left, each of which failed or was cu
 
 With the fixes, the 500 machines and their reference are asked the same two questions as before: how quick a failover is, and what each machine does. They get little data, since neither depended on it.
 
-That run's failovers had no load, by my mistake, and the budget cannot pay for either full size again. So the failovers are repeated on the 232 machines, and Kestrel's questions on 60.
+That run's failovers had no load, by my mistake, and either full size costs too much to run again. So the failovers are repeated on the 232 machines, and Kestrel's questions on 60.
 
 | Run | Build | What it showed | Core-hours |
 |---|---|---|---|

@@ -54,7 +54,7 @@ It began at 35078d48, and the product's only change since f01731c0 undoes one fi
 | Resolves, copies and the archive's format | f01731c0 | 7 | Four. The fix that caused the others was undone |
 | The record | 680b0d00 | 1 | Ended names, with members of 0.6.0 |
 
-Again no tester of a fix came back empty. The lead's own fixes to `retire`, the TypeScript feed and long Commits were each broken by a tester, the first two twice. The rules for IDs have grown by stamps, traces and stand-ins, and most new finds lie where those meet a copy, a freeze or a loss.
+Again no tester of a fix came back empty. My own fixes to `retire`, the TypeScript feed and long Commits were each broken by a tester, the first two twice. The rules for IDs have grown by stamps, traces and stand-ins, and most new finds lie where those meet a copy, a freeze or a loss.
 
 ### Checks, as they first came out
 
