@@ -42,5 +42,8 @@ test("another project installs the package, and compiles and runs the shop", asy
     env: { CATENA_CLUSTER: cluster.address },
     timeout: 60_000,
   });
-  assert.equal(stdout, "Alice has 50n gold left\ngold: 50n\nalice/items/shield oak\nalice/items/sword steel\n");
+  assert.equal(
+    stdout,
+    "Alice has 50n gold left\nall gold: 150n swords: 1\ngold: 50n\nalice/items/shield oak\nalice/items/sword steel\n",
+  );
 });

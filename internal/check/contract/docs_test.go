@@ -35,6 +35,16 @@ func commitExample(ctx context.Context, out io.Writer) error {
 	return err
 }
 
+func auditExample(ctx context.Context, out io.Writer) error {
+	snapshot, err := client.Read(ctx, catena.NewQuery("realm-7").Get("alice/gold", "bob/gold", "alice/items/sword", "bob/items/sword"))
+	if err != nil {
+		return err
+	}
+	v := snapshot.Values
+	fmt.Fprintln(out, "gold:", v[0].Counter+v[1].Counter, "one sword:", v[2].Exists() != v[3].Exists())
+	return nil
+}
+
 func giftExample(ctx context.Context) error {
 	gift := catena.NewTxn("realm-3").WithID(catena.NamedID("gift-17")).Spend("alice/gold", 10)
 	gift.In("realm-4").Credit("bob/gold", 9)
@@ -108,11 +118,11 @@ func TestTheGoExamples(t *testing.T) {
 	commit(t, catena.NewTxn("realm-7").SetCounter("alice/gold", 150).Put("bob/items/sword", []byte("steel")).In("realm-3").Add("alice/gold", 10))
 	var out strings.Builder
 	ctx, outcomes := t.Context(), make(chan catena.Outcome, 1)
-	if err := errors.Join(commitExample(ctx, &out), giftExample(ctx), updateExample(ctx), asyncExample(ctx, outcomes)); err != nil {
+	if err := errors.Join(commitExample(ctx, &out), auditExample(ctx, &out), giftExample(ctx), updateExample(ctx), asyncExample(ctx, outcomes)); err != nil {
 		t.Fatal(err)
 	}
 	fmt.Fprintln(&out, <-outcomes)
-	const want = "Alice has 50 gold left\napplied\ngold: 55\nalice/items/shield: oak\nalice/items/sword: steel\n"
+	const want = "Alice has 50 gold left\ngold: 150 one sword: true\napplied\ngold: 55\nalice/items/shield: oak\nalice/items/sword: steel\n"
 	if err := readExample(ctx, &out); err != nil || out.String() != want {
 		t.Fatalf("error %v, output:\n%s", err, &out)
 	}
