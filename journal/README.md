@@ -2,6 +2,8 @@
 
 Each entry is one design decision: the problem, the options with their numbers, and what failed. An entry tells how things stood when it was written, and one that is marked *Superseded* names what replaced it. [The manual](../docs/README.md) says how they stand now.
 
+Models wrote the entries, and every tester, reviewer, reader and fixer in them is a model too. *Kestrel* is the game whose load Catena is sized for, and `catena bench kestrel` imitates it.
+
 Each bug has a short file, and [their index](bugs/README.md) lists them by area and state.
 
 ## Start here

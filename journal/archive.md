@@ -8,7 +8,7 @@ Back-to-back full backups of 3 TB would lose an hour of purchases with the data 
 
 ## Writing
 
-At the customer's peak the feed is about 2.4 GB/s, mostly saves, so one process cannot carry it. Each second the command asks every head for one file of its shards' new records, by a signed link, and then creates one numbered entry that lists the files and where the feed goes on.
+At the target workload's peak the feed is about 2.4 GB/s, mostly saves, so one process cannot carry it. Each second the command asks every head for one file of its shards' new records, by a signed link, and then creates one numbered entry that lists the files and where the feed goes on.
 
 | Option | Why not |
 |---|---|

@@ -2,7 +2,7 @@
 
 Area: tests. State: fixed.
 
-**Found by** the project's CI, which refused a hand-in for it.
+**Found by** the full CI.
 
 **How it showed.** The store's package ran into its limit of 40 minutes. Only the end of the dump was kept, so the test was not named. The first guess was a new test of full disks, whose loop has no deadline. The goroutines' numbers pointed at `TestAgainstModel`, which then hung in 2 of 7 runs of the package on crowded cores.
 
