@@ -15,9 +15,9 @@ A throwaway had every process write a timeline: calls over 10 ms, tasks over 1.5
 | Cause | How it showed | What was done |
 |---|---|---|
 | The load's threads | In a trace of the kernel's scheduler, a loader's threads waited for each other on one of its two cores | A loader has one core. In two runs on the Xeon the p99 was 87 ms before and 6.3 after |
-| A node's collections | With 4,500 connections, marking took 130 to 160 ms of CPU, the loops' write barriers 30 to 65, and sweeping 15 to 60. Calls were slow for 0.1 to 0.8 s | Less garbage, common moments, and less memory for an idle connection |
+| A node's collections | With 4,500 connections, marking took 130 to 160 ms of CPU, the loops' write barriers 30 to 65, and sweeping 15 to 60. Calls were slow for 0.1 to 0.8 s | Less garbage, and less memory for an idle connection |
 | Drafts | A save's write took 40 µs, after its goroutine had waited 0.5 to 2.4 ms for a core. The shard's later entries wait with it | A loop writes it |
-| Handshakes after a stall | A late client took its nodes for silent, and dialled again. Handshakes then had a quarter of a loader's CPU, and kept it late for 15 s and more | A client no longer hangs up while bytes lie unread. That this ends the collapse is not shown |
+| Handshakes after a stall | A late client took its nodes for silent, and dialled again. Handshakes then had a quarter of a loader's CPU, and kept it late for 15 s and more | A client no longer hangs up while bytes lie unread. A loader on the Xeon still collapsed once after that |
 | The host | Tasks of 20 to 80 ms that had no CPU time | Nothing |
 
 ## What went in
@@ -35,11 +35,29 @@ A throwaway had every process write a timeline: calls over 10 ms, tasks over 1.5
 
 Six other trials on the Xeon gave +10, +6, +5, +4, −1 and −26, with errors of 6 to 13. So it gains about a twentieth of the p99, and perhaps more near the limit.
 
-**Nodes collect at common moments of the wall clock.** A call passes three nodes, or six between realms, and waits for any that is collecting. A node may now collect up to twice as often as it must.
-
-Its own gain was not timed.
-
 **Less garbage.** Small entries are made in reused buffers, and four smaller sources were trimmed. Together with the work on connections, a node on the Xeon went from 14 to 7.7 MB/s at 15,000 trades/s. By a heap profile before, these five were about two fifths of all bytes. Their gain in the p99 was not timed.
+
+**What they cost** was checked only on the crowded Xeon, with three nodes on a disk and three pairs in turn, and with the common collections below. Its noise would hide a third.
+
+| | Before | After |
+|---|---|---|
+| One caller who waits: p50, ms | 1.07, 1.00, 0.98 | 0.93, 1.35, 1.45 |
+| A hot key: thousands of trades/s | 161, 158, 148 | 158, 149, 176 |
+| Kestrel's shape at 8,000/s: p50 | 2.8, 2.8, 3.5 | 2.7, 3.7, 2.8 |
+| Its p99 | 17, 14, 12 | 7, 28, 47 |
+
+With one of four nodes killed at 5,000/s in memory, no call failed and the longest waited 123 ms, as before.
+
+## Collecting together, not kept
+
+A call passes three nodes, and waits for any that is collecting. So I had nodes collect ahead of need, at moments of the wall clock that they share, and expected a third of the slow calls. The commit "Have nodes collect their garbage at common moments" has that. Two nodes on the Xeon, which shared all chains, were then made to collect once in each turn.
+
+| At 15,000/s, in turns of 1.2 s | Together | Apart | No collection |
+|---|---|---|---|
+| Calls over 10 ms in a turn: the median, and the quartiles | 3,682; 2,653 to 4,190 | 2,216; 1,269 to 6,222 | 157; 12 to 1,256 |
+| The p99 against together, ±13%, and in an earlier run | | −22; −7 | −94; −44 |
+
+**It gained nothing,** and a node would collect up to twice as often. I take it that one collecting member leaves many calls under the limit, while the delays of several add up. Nine nodes were not compared in this way.
 
 ## Tried, and not kept
 

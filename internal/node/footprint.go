@@ -14,8 +14,6 @@ type heapUse struct {
 	all, overhead int64
 	// profile is the part of overhead that the heap profile takes.
 	profile int64
-	// objects includes the garbage, and the next collection is to end before that reaches goal. allocated counts all since the start.
-	objects, goal, allocated int64
 }
 
 func measureHeap() heapUse {
@@ -23,12 +21,12 @@ func measureHeap() heapUse {
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
-		{Name: "/memory/classes/profiling/buckets:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/memory/classes/profiling/buckets:bytes"},
 	}
 	metrics.Read(use)
 	at := func(i int) int64 { return int64(use[i].Value.Uint64()) }
 	all := at(2) - at(3)
-	return heapUse{live: at(0), scanned: at(1), all: all, overhead: all - at(4) - at(5), profile: at(6), objects: at(4), goal: at(7), allocated: at(8)}
+	return heapUse{live: at(0), scanned: at(1), all: all, overhead: all - at(4) - at(5), profile: at(6)}
 }
 
 // need is the least with which the heap is not collected all the time.

@@ -2,10 +2,7 @@ package node
 
 import (
 	"context"
-	"math/bits"
-	"runtime"
 	"runtime/debug"
-	"time"
 
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/base/text/bytesize"
@@ -36,48 +33,4 @@ func (b budget) spaceCollections(ctx context.Context) {
 			debug.SetGCPercent(percent)
 		}
 	}
-}
-
-// With thousands of clients a collection takes the node's spare CPU for some hundred milliseconds, and a chain waits for whichever
-// of its members is collecting. So nodes collect ahead of need, at moments of the wall clock that they share, and their
-// calls meet one delay and not three. A wrong clock loses only that (journal/stalls.md).
-//
-// Every second moment is of a higher rank, and every second of those of a higher one still. A node lets a moment
-// pass if its garbage lasts until one of a higher rank. So those that collect less often still do it with the others.
-const (
-	momentEvery = 3500 * time.Millisecond
-	// Moments of the highest rank come a little sooner than the two minutes after which the runtime collects in any case.
-	highestRank = 5
-)
-
-// collectsAt takes the number of a moment, how long the heap will last, and how long it lasts after a collection.
-func collectsAt(moment uint64, left, whole time.Duration) bool {
-	rank := bits.TrailingZeros64(moment)
-	if rank >= highestRank {
-		return true
-	}
-	// A heap that does not last from one moment to the next is left to the runtime.
-	return left < momentEvery<<rank && whole >= momentEvery
-}
-
-// collectTogether runs until ctx ends.
-func collectTogether(ctx context.Context) {
-	for before, since := measureHeap(), time.Now(); ; {
-		moment := time.Now().UnixNano()/int64(momentEvery) + 1
-		if !sleep.For(ctx, time.Until(time.Unix(0, moment*int64(momentEvery)))) {
-			return
-		}
-		h, now := measureHeap(), time.Now()
-		perSecond := float64(h.allocated-before.allocated) / now.Sub(since).Seconds()
-		// The runtime begins before the goal.
-		trigger := h.goal - (h.goal-h.live)/8
-		if collectsAt(uint64(moment), lasts(trigger-h.objects, perSecond), lasts(trigger-h.live, perSecond)) {
-			runtime.GC()
-		}
-		before, since = h, now
-	}
-}
-
-func lasts(room int64, perSecond float64) time.Duration {
-	return time.Duration(min(float64(max(room, 0))/max(perSecond, 1), time.Hour.Seconds()) * float64(time.Second))
 }

@@ -126,7 +126,6 @@ func serveNode(ctx context.Context, o Options) error {
 	}()
 	go func() { stop(n.agent.Run(alive)) }()
 	go n.watch(alive)
-	go collectTogether(alive)
 	go n.narrate(alive)
 	go n.watchUnread(alive)
 	go n.splitLargeShards(alive)
