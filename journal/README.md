@@ -89,7 +89,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [ledger](ledger.md) | One ledger for memory. *Superseded in part* |
 | [overload](overload.md) | What an overloaded head does first |
 | [fair-shares](fair-shares.md) | A busy partition beside a quiet one |
-| [slow-calls](slow-calls.md) | A line in the log for a slow call, at no cost to the others |
+| [slow-calls](slow-calls.md) | A line in the log for a slow call, at little cost to the others |
 | [open-files](open-files.md) | Sharing out open files |
 | [disk-space](disk-space.md) | Running out of disk space |
 | [space-back](space-back.md) | Getting deleted data's space back |

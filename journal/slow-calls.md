@@ -1,4 +1,4 @@
-# A line for each slow call, at no cost to the others
+# Lines for slow calls, at little cost to the others
 
 **The problem.** A model tester made a call that took 78 ms, and found no trace of it on any server. Reads had no latency metric. The answers are made on the hottest path, so a quick call must pay no allocation, lock or reading of the clock.
 
