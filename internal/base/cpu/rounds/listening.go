@@ -16,9 +16,11 @@ func StartListening(cores int) (*Pool, error) {
 	return p, err
 }
 
-// periodOfListening has a clock only if a period mostly finds bytes even when each stream has them once in a census.
+// manyStreams bring at least one and a half answers in a period. Fewer are served sooner, and at little more cost, without a clock.
+const manyStreams = 600
+
 func periodOfListening(streams int) time.Duration {
-	if time.Duration(streams)*listeningPeriod >= censusLasts {
+	if streams >= manyStreams {
 		return listeningPeriod
 	}
 	return 0
