@@ -104,9 +104,10 @@ func (f stallingDraft) WriteAt(p []byte, offset int64) (int, error) {
 	return f.File.WriteAt(p, offset)
 }
 
-func TestADraftThatStallsInALoopHoldsUpOnlyItsShard(t *testing.T) {
+func TestADraftThatStallsInALoopHoldsUpOnlyItsShardAndOutlastsAPowerCut(t *testing.T) {
 	t.Parallel()
-	fs := stallingDrafts{vfs.NewMem(), make(chan chan struct{}, 1)}
+	disk := vfs.NewCrashableMem()
+	fs := stallingDrafts{disk, make(chan chan struct{}, 1)}
 	pool, err := rounds.Start(1)
 	must(t, err)
 	defer pool.Close()
@@ -184,8 +185,10 @@ func TestADraftThatStallsInALoopHoldsUpOnlyItsShard(t *testing.T) {
 			t.Error("loops go on writing after a stall")
 		}
 	})
+	// The power fails, and the loop's write was the last to that draft.
+	survived := disk.CrashClone(vfs.CrashCloneCfg{})
 	must(t, l.Close())
-	l = mustOpen(t, Options{FS: fs, Dir: testDir, SizeCap: 64 << 20, FlushAfter: 32 << 20})
+	l = mustOpen(t, Options{FS: survived, Dir: testDir, SizeCap: 64 << 20, FlushAfter: 32 << 20})
 	requireEntries(t, l, 0, entries[0])
 	requireEntries(t, l, 1, entries[1])
 	must(t, l.Close())
