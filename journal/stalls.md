@@ -46,7 +46,7 @@ Six other trials on the Xeon gave +10, +6, +5, +4, −1 and −26, with errors o
 | Kestrel's shape at 8,000/s: p50 | 2.8, 2.8, 3.5 | 2.7, 3.7, 2.8 |
 | Its p99 | 17, 14, 12 | 7, 28, 47 |
 
-With one of four nodes killed at 5,000/s in memory, no call failed and the longest waited 123 ms, as before.
+In memory one caller had a p50 of 0.61, 0.57 and 0.48 ms before, and 0.58, 0.48 and 0.60 after. With one of four nodes killed at 5,000/s there, no call failed and the longest waited 123 ms, as before.
 
 ## Collecting together, not kept
 
