@@ -163,3 +163,37 @@ func TestSavesThatDieUnseenAreCollected(t *testing.T) {
 		}
 	}
 }
+
+func TestARewriteKeepsEveryLiveSaveAndNotJustTheProbed(t *testing.T) {
+	// Each pack has more live saves than probes, and so few that no sample can miss the waste.
+	const inPack, players, liveOneIn = 300, 900, 10
+	s := newSavesDB(t)
+	for first := 0; first < players; first += inPack {
+		s.save(first, first+inPack, 1)
+	}
+	s.restart()
+	must(t, s.db.Write(func(b *disk.Batch) error {
+		for player := 0; player < players; player += liveOneIn {
+			must(t, b.DeleteRange(rowOf(player+1), rowOf(player+liveOneIn)))
+		}
+		return nil
+	}))
+	before := s.size()
+	must(t, s.Collect(t.Context()))
+	for player := 0; player < players; player += liveOneIn {
+		var p Pointer
+		must(t, s.db.Read(func(r *disk.Reader) error {
+			stored, err := r.Get(rowOf(player))
+			must(t, err)
+			return p.Decode(stored)
+		}))
+		must(t, Read(s.db, rowOf(player), &p, func(value []byte) {
+			if len(value) != saveSize {
+				t.Errorf("the save of player %d has %d bytes", player, len(value))
+			}
+		}))
+	}
+	if after := s.size(); after >= before {
+		t.Errorf("the packs have %d bytes, and had %d", after, before)
+	}
+}
