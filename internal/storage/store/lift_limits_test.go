@@ -12,6 +12,9 @@ import (
 	"example.com/catena/internal/storage/txn"
 )
 
+// olderHome needs an operator's import or copy. No shard hears of a loss then.
+const olderHome = "a home that is older than its guests, with no forced recovery, frees a use that it does not know"
+
 // isFree makes a new use of the name, which nothing should bar.
 func (b *branches) isFree() error {
 	if status := b.send(0); status != wire.Applied {
@@ -102,7 +105,17 @@ func TestTheEndOfAnUndatedUseFreesNoGuestThatComesBackLater(t *testing.T) {
 	b.sweepAfter(2 * time.Minute)
 	late.clock, b.guest = b.guest.clock, late
 	b.home.commitRecords(&record.Inherit{Lost: b.home.Checked()})
-	knownbug.Shows(t, "the end of an undated use frees the guests of a use that the home does not know", b.paysAgain())
+	check(t, b.paysAgain())
+	b.freeByHand()
+}
+
+func TestTheEndOfAnUndatedUseFreesNoGuestThatIsNewerThanItsHome(t *testing.T) {
+	b := newBranches(t)
+	b.pays(wire.Applied, "the use that the home's rows lack", 0)
+	b.loseHome(t)
+	b.paysUndated(t, time.Minute)
+	b.sweepAfter(2 * time.Minute)
+	knownbug.Shows(t, olderHome, b.paysAgain())
 }
 
 func TestAnUndatedNameIsFreeAfterItsEndInAShardThatHadAGap(t *testing.T) {

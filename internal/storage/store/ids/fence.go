@@ -66,11 +66,11 @@ type Stamp struct {
 
 // RemnantAtEnd returns what the use leaves when it ends. An attempt that does not tell its age could always run, so then that is for good.
 //
-// The traces of such a call have no end, so this erases them. They have the time of the Prepare, which is not past Made. In a shard
-// that is unsure they stay, since an earlier use that it has lost could not be told from this one.
-func (s Stamp) RemnantAtEnd(end Millis, traced, unsure bool) Remnant {
+// The traces of such a call have no end, so this erases them. They have the time of the Prepare, which is not past Made. After
+// a loss they stay, since an earlier use that is lost could not be told from this one.
+func (s Stamp) RemnantAtEnd(end Millis, traced, afterLoss bool) Remnant {
 	switch {
-	case !s.Dated && traced && !unsure:
+	case !s.Dated && traced && !afterLoss:
 		return Remnant{Fence{end, max(end, s.Made+1)}, Never, s.latestBeginning(0, end)}
 	case s.NeedsRemnantForGood():
 		return Remnant{Fence: Fence{end, end}, Until: Never}
