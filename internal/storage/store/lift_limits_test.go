@@ -49,6 +49,12 @@ func (b *branches) hearsOfGap() {
 	b.wait(time.Second)
 }
 
+// losses are the ways in which a home hears of one.
+var losses = map[string]func(*branches){
+	"a complete check": func(b *branches) { b.tellOfLoss(); b.check() },
+	"a gap":            (*branches).hearsOfGap,
+}
+
 // A guest counts a keep from the Prepare, since it never learns the time of the outcome.
 func TestAThawEndsALostKeepNoEarlierThanItsPrepareAllows(t *testing.T) {
 	const keep, votes = time.Hour, 500 * time.Millisecond
@@ -132,8 +138,8 @@ func TestAnUndatedNameIsFreeAfterItsEndInAShardThatHadAGap(t *testing.T) {
 	knownbug.Shows(t, "an undated name stays barred after a gap", broken)
 }
 
-func TestErasingAUseFromLevel1LiftsNoTraceOfALaterOne(t *testing.T) {
-	b := newBranches(t)
+// erasesUseFromLevel1 has a home go back to such a use, from a later one, and erase it.
+func (b *branches) erasesUseFromLevel1(t *testing.T, hear func(*branches)) {
 	b.pays(wire.Applied, "the first use", 0)
 	ops := []wire.Op{add("orders", 1), in("guest", credit("gold", 100))}
 	older, first := newOffice(t), commitAt(startClock.Wall, 1, ops...)
@@ -145,8 +151,24 @@ func TestErasingAUseFromLevel1LiftsNoTraceOfALaterOne(t *testing.T) {
 	b.pays(wire.Applied, "the second use", 0)
 	older.clock, b.home = b.home.clock, older
 	b.wait(time.Second)
+	hear(b)
 	b.forgets()
-	knownbug.Shows(t, "erasing an ID from below level 2 frees a later use that is lost", b.paysAgain())
+}
+
+func TestErasingAUseFromLevel1LiftsNoTraceOfALaterOne(t *testing.T) {
+	for name, hear := range losses {
+		t.Run(name, func(t *testing.T) {
+			b := newBranches(t)
+			b.erasesUseFromLevel1(t, hear)
+			check(t, b.paysAgain())
+			b.freeByHand()
+		})
+	}
+	t.Run("no loss", func(t *testing.T) {
+		b := newBranches(t)
+		b.erasesUseFromLevel1(t, func(*branches) {})
+		knownbug.Shows(t, olderHome, b.paysAgain())
+	})
 }
 
 func TestANameThatRelease07HasFreedStaysFreeAfterARestoreOrAnImport(t *testing.T) {

@@ -80,12 +80,14 @@ func (s Stamp) RemnantAtEnd(end Millis, traced, afterLoss bool) Remnant {
 
 // RemnantAtErasure returns what the use leaves when an operator erases it, at a time, behind the fence of an Erasure.
 // Its ID may have had an end, and have been past that.
-func (s Stamp) RemnantAtErasure(m Remnant, traced bool, end, now Millis) Remnant {
+//
+// An outcome without a stamp has no time, so after a loss it erases no trace. That could be of a later use which is lost.
+func (s Stamp) RemnantAtErasure(m Remnant, traced, afterLoss bool, end, now Millis) Remnant {
 	if traced || s.NeedsRemnantForGood() {
 		m.Until = Never
 	}
 	// After a use that left traces without an end, erasing any later one frees the name.
-	if traced || s.AfterUndated {
+	if (traced || s.AfterUndated) && (s.Made != 0 || !afterLoss) {
 		m.Erased = min(s.latestBeginning(MostAhead, m.From), m.From)
 	}
 	if end != 0 && end <= now {
