@@ -84,6 +84,19 @@ func (d *database) mayTurnAway(last *verdict, r *wire.Request, now *store.Now, o
 	return offered && c != caller{} && (over || forgotten || c.began > surely(now)+ids.MaxAhead.Milliseconds())
 }
 
+// waitsOutTrace reports whether a guest may refuse a name that has ended. Behind a gap it does so for a minute.
+func (d *database) waitsOutTrace(last *verdict, r *wire.Request, got *wire.Outcome) bool {
+	if d.unsureBefore == 0 || got.Message != store.SplitByLoss || last == nil || last.gone == nil {
+		return false
+	}
+	for v := last; v != nil; v = v.earlier {
+		if v.call.Spans && v.outcome.Status == wire.Applied && v.row.Deadline != 0 && r.Began < int64(v.row.Deadline)+int64(ids.MostAhead) {
+			return true
+		}
+	}
+	return false
+}
+
 // noteUpgrade follows a head that is about to write its shard's first entry of level 3.
 func (d *database) noteUpgrade(before *modelState, level release.Level) {
 	if before.level < release.Level3 && level >= release.Level3 && before.time != 0 {
@@ -112,7 +125,7 @@ func (d *database) checkName(x *execution, a *attempt, now *store.Now, got *wire
 	case got.Status == wire.TooOld || got.Reason == wire.ReasonClockAhead:
 		if last.isRepeat(callerOf(r)) {
 			d.counts[LateAttempts]++
-		} else if !d.mayTurnAway(last, r, now, offered) {
+		} else if !d.mayTurnAway(last, r, now, offered) && !d.waitsOutTrace(last, r, got) {
 			wrong = "the call is in time"
 		}
 		if r.Kind == wire.KindResolve && callerOf(r) == (caller{}) && last != nil && live == nil {

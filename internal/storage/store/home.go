@@ -72,7 +72,9 @@ func (x *callExecution) askGuests(r *request, t *cross.Turn) error {
 	if err := x.awaitHolds(r); err != nil {
 		return err
 	}
-	x.head.Begin(t, &x.whole, cross.Past{Erased: int64(r.remnant.Erased), JustEnded: new(r.asCall()).FollowsEnd(r.remnant.Fence)})
+	// Behind a gap, a guest's trace may be of another use than the one that has ended here.
+	justEnded := x.overlay.Meta.Unsure() == 0 && new(r.asCall()).FollowsEnd(r.remnant.Fence)
+	x.head.Begin(t, &x.whole, cross.Past{Erased: int64(r.remnant.Erased), JustEnded: justEnded})
 	return errWaits
 }
 

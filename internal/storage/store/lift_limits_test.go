@@ -44,9 +44,9 @@ func (b *branches) paysUndated(t *testing.T, keep time.Duration) {
 
 // hearsOfGap makes the home unsure of all that began until now.
 func (b *branches) hearsOfGap() {
-	b.wait(time.Second)
+	b.wait(time.Millisecond)
 	b.home.commitRecords(&record.Inherit{Lost: record.ClockAt(b.home.clock.Wall)})
-	b.wait(time.Second)
+	b.wait(time.Millisecond)
 }
 
 // losses are the ways in which a home hears of one.
@@ -55,33 +55,58 @@ var losses = map[string]func(*branches){
 	"a gap":            (*branches).hearsOfGap,
 }
 
+const longKeep, slowVotes = time.Hour, 500 * time.Millisecond
+
+// thawsOlderHome has a home go back to an earlier use from one with slow votes, and end it at a time after that one's Prepare.
+func thawsOlderHome(t *testing.T, sincePrepare time.Duration, hear func(*branches)) *branches {
+	b := newBranches(t)
+	b.usesAlone(time.Second)
+	older := b.home.exported(t)
+	older.commitRecords(&record.Switch{Kind: record.Freeze})
+	b.sweepAfter(2 * time.Minute)
+	b.start(longKeep)
+	b.wait(slowVotes)
+	b.exchange()
+	b.exchange()
+	b.wait(sincePrepare - slowVotes)
+	older.clock, b.home = b.home.clock, older
+	hear(b)
+	b.home.commitRecords(&record.Switch{Kind: record.Thaw, After: 1})
+	b.sweepAfter(10 * time.Millisecond)
+	return b
+}
+
 // A guest counts a keep from the Prepare, since it never learns the time of the outcome.
 func TestAThawEndsALostKeepNoEarlierThanItsPrepareAllows(t *testing.T) {
-	const keep, votes = time.Hour, 500 * time.Millisecond
-	thawedAt := func(sincePrepare time.Duration) wire.Status {
-		b := newBranches(t)
-		b.usesAlone(time.Second)
-		older := b.home.exported(t)
-		older.commitRecords(&record.Switch{Kind: record.Freeze})
-		b.sweepAfter(2 * time.Minute)
-		b.start(keep)
-		b.wait(votes)
-		b.exchange()
-		b.exchange()
-		b.wait(sincePrepare - votes)
-		older.clock, b.home = b.home.clock, older
-		b.home.commitRecords(&record.Switch{Kind: record.Thaw, After: 1})
-		b.sweepAfter(10 * time.Millisecond)
-		return b.send(keep)
-	}
-	if status := thawedAt(keep - votes/2); status != wire.TooOld {
-		t.Fatalf("a delivery within the keep from the Prepare got the status %d", status)
-	}
+	thawsOlderHome(t, longKeep-slowVotes/2, func(*branches) {}).pays(wire.TooOld, "a delivery within the keep from the Prepare", longKeep)
 	var broken error
-	if status := thawedAt(keep + votes/2); status != wire.TooOld {
+	if status := thawsOlderHome(t, longKeep+slowVotes/2, func(*branches) {}).send(longKeep); status != wire.TooOld {
 		broken = fmt.Errorf("a delivery within the keep from the outcome got the status %d", status)
 	}
-	knownbug.Shows(t, "a lost ID can end early by as long as its commit took", broken)
+	knownbug.Shows(t, olderHome, broken)
+}
+
+func TestAfterALossAThawEndsNoKeepEarly(t *testing.T) {
+	for name, hear := range losses {
+		t.Run(name, func(t *testing.T) {
+			b := thawsOlderHome(t, longKeep+slowVotes/2, hear)
+			b.pays(wire.TooOld, "a delivery within the keep from the outcome", longKeep)
+			b.sweepAfter(time.Minute)
+			b.pays(wire.Applied, "a call a minute after the end", longKeep)
+		})
+	}
+}
+
+func TestOnlyAGapMakesANewNameWaitAMinuteAfterItsEnd(t *testing.T) {
+	for name, want := range map[string]wire.Status{"a complete check": wire.Applied, "a gap": wire.TooOld} {
+		b := newBranches(t)
+		losses[name](b)
+		b.pays(wire.Applied, "the first use", time.Second)
+		b.sweepAfter(2 * time.Second)
+		b.pays(want, "a use just after the end, with "+name, time.Second)
+		b.sweepAfter(time.Minute)
+		b.pays(wire.Applied, "a use a minute later, with "+name, time.Second)
+	}
 }
 
 func TestTheEndOfAnUndatedUseFreesNoGuestAfterAnyGap(t *testing.T) {

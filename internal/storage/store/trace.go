@@ -16,10 +16,10 @@ import (
 // So it has lost the use of any trace that has not ended, unless it tells of an erasure. No shard need know of the recovery.
 // A call with other guests, or none, is stopped by the home once the traces have come there: see loss.go.
 
-var splitByLoss = declined((&wire.Outcome{
-	Status:  wire.TooOld,
-	Message: "another partition has its part of this ID's commit, but the home has no outcome: it was left out of an import or a copy, or lost in a recovery, after which `catena half-applied` names such commits",
-}).Append(nil))
+// SplitByLoss is the message of a guest whose trace bars a call.
+const SplitByLoss = "another partition has its part of this ID's commit, but the home has no outcome: it was left out of an import or a copy, or lost in a recovery, after which `catena half-applied` names such commits; if its name has only just ended, a new call can use that in a minute"
+
+var splitByLoss = tooOld(SplitByLoss)
 
 // leaveTrace goes with a settlement. The trace outlasts every call that begins before the ID's end.
 func (x *callExecution) leaveTrace(held *cross.Hold) {

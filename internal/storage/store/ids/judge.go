@@ -117,7 +117,7 @@ func Judge(c *Call, s *State) Ruling {
 	case !c.ReliesOnGuests():
 	case s.Unchecked != 0 && (c.Named || c.Began <= s.Unchecked+MostAhead):
 		return Ruling{Answer: Wait}
-	case s.Trace.Bars(c, s.Remnant.Past()):
+	case s.Trace.Bars(c, Past{Erased: s.Remnant.Erased}):
 		return Ruling{Answer: MayBeLost}
 	case c.Kind != wire.KindResolve && c.Began != 0 && c.Began < s.Unsure:
 		return Ruling{Answer: Unsure}

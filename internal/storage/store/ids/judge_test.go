@@ -99,7 +99,7 @@ func TestJudge(t *testing.T) {
 		{"an update whose name has a trace", dated(wire.KindUpdate, noon, 0), State{Trace: Trace{noon - hour, noon + 1}}, Ruling{Answer: MayBeLost}},
 		{"one from after its end", dated(wire.KindUpdate, noon, 0), State{Trace: Trace{noon - hour, noon}}, Ruling{Answer: Run}},
 		{"one whose fence is past a trace without an end", dated(wire.KindUpdate, fence.From, 0), State{Remnant: ended.Remnant, Trace: Trace{Began: fence.Gone - 1}}, Ruling{Answer: MayBeLost}},
-		{"one whose name has ended after the trace's keep", dated(wire.KindUpdate, noon-1, 0), State{Remnant: Remnant{Fence: Fence{Gone: noon - minute}}, Trace: Trace{noon - hour, noon}}, Ruling{Answer: Run}},
+		{"one whose name has ended after the trace's keep", dated(wire.KindUpdate, noon-1, 0), State{Remnant: Remnant{Fence: Fence{Gone: noon - minute}}, Trace: Trace{noon - hour, noon}}, Ruling{Answer: MayBeLost}},
 		{"one whose name has ended within it", dated(wire.KindUpdate, noon-1, 0), State{Remnant: Remnant{Fence: Fence{Gone: noon - minute - 1}}, Trace: Trace{noon - hour, noon}}, Ruling{Answer: MayBeLost}},
 		{"the traced call itself, from a fast clock", dated(wire.KindUpdate, noon-1, 0), State{Remnant: Remnant{Fence: Fence{Gone: noon - minute}}, Trace: Trace{noon - 1, noon}}, Ruling{Answer: MayBeLost}},
 		{"one whose traced use was erased", dated(wire.KindUpdate, noon, 0), State{Remnant: Remnant{Until: Never, Erased: noon - hour + 1}, Trace: Trace{Began: noon - hour}}, Ruling{Answer: Run}},

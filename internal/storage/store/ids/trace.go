@@ -15,11 +15,9 @@ type Past struct {
 	// Erased is as in Remnant.
 	Erased Millis
 	// Fence has the name's last end. It takes at most the allowance off a trace's End, so that a name can be used again at once.
+	// No call runs by it where the trace may be that of a lost use, whose ID ends some time within the allowance.
 	Fence Fence
 }
-
-// Past returns that of a name with this remnant.
-func (m Remnant) Past() Past { return Past{m.Erased, m.Fence} }
 
 // Bars reports whether the traced use may be that of the call.
 func (t Trace) Bars(c *Call, past Past) bool {
