@@ -126,6 +126,10 @@ func (m *importer) adoptIDs(ctx context.Context) error {
 		if !r.isID() || !m.bounds.note(r.asID(), m.Into != "") {
 			return nil
 		}
+		// An ID can end as it is adopted, which frees its guests unless the shard knows of the loss.
+		if lost, _, _ := record.TimesOfFence(&r.asID().Value); lost > m.bounds.whole.Lost {
+			return editor.AdoptFirst(r.asID())
+		}
 		return editor.Adopt(r.asID())
 	}))
 	if err == nil && m.bounds.firstGuest != ids.Never {

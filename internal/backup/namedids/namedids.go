@@ -44,6 +44,9 @@ func NewEditor(ctx context.Context, options dispatch.Options) *Editor {
 // Adopt gives an ID an outcome unless it has one, other than a refusal of what was applied. The row is not kept.
 func (e *Editor) Adopt(id *record.Row) error { return e.start(wire.KindAdoptID, id, 0) }
 
+// AdoptFirst is Adopt for a row that its shard must have before any later one. It waits for the answer.
+func (e *Editor) AdoptFirst(id *record.Row) error { return e.call(wire.KindAdoptID, id, 0)() }
+
 // Forget deletes the IDs that start with prefix in a partition, as far as they had an outcome when it began.
 func (e *Editor) Forget(c *control.Cluster, partition, prefix string) error {
 	cut, err := c.CutPartition(e.ctx, partition)
@@ -84,6 +87,11 @@ func (e *Editor) Finish(failed error) error {
 }
 
 func (e *Editor) start(kind wire.Kind, id *record.Row, listedAt int64) error {
+	e.calls.Go(e.call(kind, id, listedAt))
+	return e.ctx.Err()
+}
+
+func (e *Editor) call(kind wire.Kind, id *record.Row, listedAt int64) func() error {
 	e.began.Store(true)
 	row := id.Value
 	row.Bytes = bytes.Clone(row.Bytes)
@@ -92,7 +100,7 @@ func (e *Editor) start(kind wire.Kind, id *record.Row, listedAt int64) error {
 	if id.IsFence() {
 		done = &e.Remnants
 	}
-	e.calls.Go(func() error {
+	return func() error {
 		outcome, err := e.dispatcher.Do(e.ctx, request)
 		if err != nil {
 			return err
@@ -108,6 +116,5 @@ func (e *Editor) start(kind wire.Kind, id *record.Row, listedAt int64) error {
 			return fmt.Errorf("the ID %q: %s", request.Name, outcome.Message)
 		}
 		return nil
-	})
-	return e.ctx.Err()
+	}
 }

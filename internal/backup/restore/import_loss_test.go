@@ -54,3 +54,20 @@ func TestOnlyAWholeExportGivesItsLossToEveryShard(t *testing.T) {
 		t.Errorf("after the whole import, %d of %d homes have the loss", n, homes)
 	}
 }
+
+// The end of an ID frees its guests unless the shard knows of the loss, and an ID can end as it is imported.
+func TestAnImportStoresNoIDBeforeItsShardHasTheLoss(t *testing.T) {
+	testcluster.Parallel(t)
+	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
+	source, target := start(t, alone), start(t, alone)
+	check(t, source.commitOnceOpen(catena.NewTxn("home").WithID(catena.NamedID("order")).Add("gold", 1)))
+	// No shard takes a loss from the future.
+	loss := record.LossRow([]byte("home"), record.ClockAt(time.Now().Add(time.Hour)))
+	line := must(json.Marshal(map[string]any{"partition": "home", "id_bytes": loss.Name, "outcome_bytes": loss.Value.Bytes}))
+	if _, code := target.command(string(line)+"\n"+source.run("export", "--partition", "home"), t.Output(), "import"); code == 0 {
+		t.Fatal("the import has succeeded")
+	}
+	if !target.cancels("home", "order") {
+		t.Error("the ID has come without its loss")
+	}
+}
