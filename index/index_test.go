@@ -168,7 +168,12 @@ func passUnfit(h house) {
 			}
 		}
 		h.finds(Exactly("axe"), 10, "z")
-		h.update(func(run *catena.Run) error { return lots.Delete(run, lots.Prefix+key) })
+		remove := func(run *catena.Run) error { return lots.Delete(run, lots.Prefix+key) }
+		h.update(remove)
+		h.put(plain, key, value)
+		h.put(lots, key, "bow")
+		h.finds(Exactly("bow"), 10, key)
+		h.update(remove)
 	}
 	h.has(Faults{})(lots.Check(h.Context(), h.c, h.partition))
 }

@@ -25,4 +25,7 @@ func TestOnlyAWholeImportTakesTheBoundsForAllPartitions(t *testing.T) {
 			t.Errorf("the import into %q has the bounds %+v (%v), want %+v", into, b, err, want)
 		}
 	}
+	if lost := (record.Carried{Lost: at + 2, Checked: at + 1}).LostElsewhere(); lost != at+2 {
+		t.Errorf("a loss that is later than the last check counts as from %d", lost)
+	}
 }

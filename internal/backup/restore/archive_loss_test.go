@@ -13,6 +13,7 @@ import (
 	"example.com/catena"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
+	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/record"
 )
 
@@ -60,6 +61,12 @@ func TestAnArchiveGoesOnAfterAShardWasEmptied(t *testing.T) {
 	_, at := old.tick()
 	archiver.stop()
 	old.run("restore", dir, "--check-only", "--at", stamp(at))
+}
+
+// hasTrace tells the refusal for a trace from that for a gap, which every name gets.
+func hasTrace(err error) bool {
+	e, is := errors.AsType[*catena.Error](err)
+	return is && errors.Is(err, catena.ErrTooOld) && strings.Contains(e.Message, store.MayBeLost)
 }
 
 func TestAnArchiveTellsOfALossThatLeavesNoGapInIt(t *testing.T) {
@@ -117,7 +124,7 @@ func TestAnArchiveTellsOfALossThatLeavesNoGapInIt(t *testing.T) {
 		after.run(append([]string{"restore", dir}, flags...)...)
 		// A copy may meet guests that the check has not read.
 		want := map[bool]error{true: catena.ErrRefused, false: catena.ErrTooOld}[flags == nil]
-		if lost, unused := resolve(after, "prize"), resolve(after, "unused"); !errors.Is(lost, catena.ErrTooOld) || !errors.Is(unused, want) {
+		if lost, unused := resolve(after, "prize"), resolve(after, "unused"); !hasTrace(lost) || !errors.Is(unused, want) {
 			t.Errorf("with %q and a time after the check, the resolves of the lost name and of a new one gave %v and %v", flags, lost, unused)
 		}
 	}
