@@ -186,6 +186,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and how to find such tests |
 | [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | Delays that make the tests' races likely |
 | [no-fence-lifts-a-trace](no-fence-lifts-a-trace.md) | Why a trace ends only by itself or by its use's erasure |
+| [a-home-that-has-had-a-loss](a-home-that-has-had-a-loss.md) | Why a recovered shard frees no guest by a guess |
 | [bounds-for-every-shard](bounds-for-every-shard.md) | How an import reaches homes that have no rows |
 | [ids-after-a-loss](ids-after-a-loss.md) | What the rules for IDs serve, and what a loss does to them. *Superseded in part* |
 | [owners](owners.md) | Who finishes each lock, hold and move |

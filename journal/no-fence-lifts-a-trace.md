@@ -32,7 +32,7 @@ Deleting the traces in the guests was the other way to erase. It needs every gue
 
 ## What is left
 
-Three ways to pay twice had only been read from the code. Tests now show all three, and they are [known issues](../docs/decide/known-issues.md#doubled-writes).
+Three ways to pay twice had only been read from the code. Tests now show all three. They are [closed after a forced recovery](a-home-that-has-had-a-loss.md), and are [a known issue](../docs/decide/known-issues.md#doubled-writes) where an import has made a home older than its guests.
 
 | Way | Why it stays |
 |---|---|

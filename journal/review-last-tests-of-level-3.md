@@ -63,13 +63,22 @@ The file's later sections restore its other weaker rows. Those in this last tabl
 
 ## What this reviewer changed itself
 
-Nobody else has checked these. An import, or a copy from another cluster, now [takes a check for one with a gap](bounds-for-every-shard.md#a-wrong-guess).
+Another model reviewer has checked these, as the next section says. An import, or a copy from another cluster, now [takes a check for one with a gap](bounds-for-every-shard.md#a-wrong-guess).
 
 | Test | Change |
 |---|---|
 | `TestAnArchiveTellsOfALossThatLeavesNoGapInIt` | After a copy, the resolve of an unused name must be `TOO_OLD`, where it had to be anything else. After a whole restore it must be a cancellation. The test also follows a check's time into a promoted standby, and fails without that |
 | `TestAGuestThatComesAfterItsHomesCheckKeepsItsCommitFromBeingCancelled` | An imported cluster need no longer cancel before a guest has come. Five orders of arrival replace that case. All five fail without the fix, and two if a move drops the check's time |
 | `TestOnlyAWholeImportTakesTheBoundsForAllPartitions` | It wants the check's time as a loss, and the earliest call |
+
+## The second reviewer's verdicts
+
+| Test | Verdict | By |
+|---|---|---|
+| `TestAnArchiveTellsOfALossThatLeavesNoGapInIt` | **Was weaker for a copy, and is restored.** Once every name is `TOO_OLD` there, the lost name's refusal no longer showed that its trace had come. It must now have the trace's own message. For a whole restore and the standby the test is stricter | Read |
+| `TestAGuestThatComesAfterItsHomesCheckKeepsItsCommitFromBeingCancelled` | As strict about safety. The imported cluster's demand is the first of the five orders. It lost only the demand for a cancellation, with the product | Read |
+| `TestOnlyAWholeImportTakesTheBoundsForAllPartitions` | **Was a little weaker, and is restored.** The check's time was the later one, so ignoring the loss passed. `TestOnlyAWholeExportGivesItsLossToEveryShard` would have caught that. It now has the other order too. The earliest call is a new demand | Read |
+| The index's "pass records that do not fit" | Sound. It assumes no speed, and its two cases pass in either order. It covers both limits, the record's name in both errors, and the delete. It did not replace such a record, and now does. Nothing tries a record that is exactly at a limit | Read |
 
 ## The reworded guarantees
 

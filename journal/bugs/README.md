@@ -19,7 +19,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 | [Request IDs](#request-ids) | 0 | 0 | 0 | 44 |
 | [Resharding](#resharding) | 0 | 1 | 0 | 10 |
 | [Security](#security) | 1 | 2 | 0 | 11 |
-| [Several partitions](#several-partitions) | 0 | 0 | 1 | 18 |
+| [Several partitions](#several-partitions) | 1 | 0 | 1 | 18 |
 | [Storage](#storage) | 0 | 0 | 0 | 17 |
 | [Tests](#tests) | 0 | 0 | 0 | 25 |
 | [The change feed](#the-change-feed) | 0 | 0 | 0 | 20 |
@@ -524,6 +524,10 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A certificate for `game-a` reached `game-ab/1`](prefix-grants-other-game.md)
 
 ## Several partitions
+
+**Open**
+
+- [A recovered home freed the guest of a use that it had lost](home-frees-the-guest-of-a-lost-use.md)
 
 **Not changed**
 
