@@ -15,8 +15,7 @@ func (x *execution) hasNewLoss() bool {
 	return x.overlay.Meta.LacksLoss(x.now.LostIn)
 }
 
-// hasHadLoss reports whether the shard, or a source of its rows, has ever had one. A guest may then come
-// back at any time with a use of a name that the shard has no record of, even after a complete check.
+// hasHadLoss reports whether the shard, or a source of its rows, has ever had one. A guest may then come back with a use that it lacks.
 func (x *execution) hasHadLoss() bool {
 	return x.hasNewLoss() || x.overlay.Meta.Carried().LostElsewhere() != 0
 }
