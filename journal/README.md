@@ -62,7 +62,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [parking](parking.md) | What a busy node's loops waited for, and the wide cluster against 0.5.0 |
 | [wide-clusters](wide-clusters.md) | Many nodes, many clients and TLS: the order of a round, and its period |
 | [crowds](crowds.md) | Why a storm of connections fed itself, and what a call costs with 1,000 clients |
-| [lone-calls](lone-calls.md) | What a lone call costs a node and the load, and 5,000 clients under 20,000 open files |
+| [lone-calls](lone-calls.md) | What a lone call costs a node and the load, and 5,000 clients |
 | [cache-misses](cache-misses.md) | Cache misses and threads |
 | [store-cpu](store-cpu.md) | The store's CPU |
 | [node-log](node-log.md) | One log for all of a node's shards |

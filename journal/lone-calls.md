@@ -63,7 +63,9 @@ If all of the 14 µs went, the rate would rise by a tenth. The kernel's 32 are s
 
 ## 5,000 clients
 
-Their 15,000 connections did not fit in a quarter of 20,000 open files. Fixed shares with that much room would have taken over half of the tables' files from every node. One connection for each client would let a save that waits for memory hold up trades. So a crowd now borrows from the other shares. Three nodes then held 15,470 files each, and served 5,001 clients with no error.
+Their 15,000 connections did not fit in a quarter of 20,000 open files. Fixed shares with that much room would have taken over half of the tables' files from every node. One connection for each client would let a save that waits for memory hold up trades. So a crowd was let borrow from the other shares. Three nodes then held 15,470 files each, and served 5,001 clients with no error.
+
+**That was taken out again** (it is a4fe8c0a). A model tester showed that nothing took lent files back: a node with a limit of 8,192 and a full port exited when it gained 380 replicas. Borrowing needs a way to close borrowers first. Until then 5,000 Go clients need a limit of over 60,000.
 
 **That all are served within 10 s of reconnecting at once is missed.** I reset all connections of one node of 2 cores, under 4,000 trades/s. In three runs 15,000 to 29,000 calls failed, and some still waited 10 s for their end after 14 s. The clients' four cores were full, so this is a bound and not the node's own figure.
 

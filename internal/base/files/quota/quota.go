@@ -4,8 +4,6 @@
 // databases hold for good is set aside first, and all that callers can make it
 // open has a share of the rest. Over a quarter of that rest has no taker, and
 // stays free for the log, for new tables and for the process's own connections.
-//
-// Only clients come in thousands. So where the limit is high, a crowd of them borrows from that rest, and all shares shrink.
 package quota
 
 import (
@@ -34,42 +32,7 @@ func SetAside(f Files) (release func()) {
 }
 
 // OpenFiles returns how many there are to share. It leaves a crowded node enough to be asked what is wrong.
-func OpenFiles() Files { return unlent() - Files(Clients.Lent()) }
-
-func unlent() Files { return max(limit()-Files(setAside.Load()), limit()/8) }
-
-// Crowd counts clients' connections, which have half of Connections and may borrow more. A nil one borrows nothing.
-type Crowd struct{ count atomic.Int64 }
-
-// Clients are the process's.
-var Clients = new(Crowd)
-
-// Add counts so many more.
-func (c *Crowd) Add(connections int) {
-	if c != nil {
-		c.count.Add(int64(connections))
-	}
-}
-
-// Lent is how many of them are beyond their share. Each that is takes a quarter of a place from that share too.
-func (c *Crowd) Lent() int {
-	if c == nil {
-		return 0
-	}
-	return min(max((4*int(c.count.Load())-int(unlent())+2)/3, 0), lendable())
-}
-
-// Extra is how many places they can have beyond their present share.
-func (c *Crowd) Extra() int {
-	if c == nil {
-		return 0
-	}
-	lent := c.Lent()
-	return lent + (lendable()-lent)*3/4
-}
-
-// lendable leaves files free even beside all the tables of the time before, which close only when another opens.
-func lendable() int { return int(max(unlent()-max(unlent()*2/7, 4096), 0)) }
+func OpenFiles() Files { return max(limit()-Files(setAside.Load()), limit()/8) }
 
 // Connections is how many may be open to the process's port.
 func (f Files) Connections() int { return int(f) / 2 }

@@ -35,7 +35,6 @@ func (a *accepted) joinHolderLocked(who identity) {
 	if p.holders[who] == nil {
 		p.holders[who] = &holder{identity: who}
 	}
-	p.crowd.Add(1)
 	a.holder = p.holders[who]
 	a.holder.held += a.held
 	a.inHolder = a.holder.connections.PushBack(a)
@@ -44,7 +43,6 @@ func (a *accepted) joinHolderLocked(who identity) {
 // leaveHolderLocked follows the release of all the connection's memory.
 func (a *accepted) leaveHolderLocked() {
 	if h := a.holder; h != nil {
-		a.port.crowd.Add(-1)
 		if h.connections.Remove(a.inHolder); h.connections.Len() == 0 {
 			delete(a.port.holders, h.identity)
 		}

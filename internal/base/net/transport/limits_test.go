@@ -98,7 +98,7 @@ func TestClientsLeaveRoomForServersAndForQuestions(t *testing.T) {
 
 func TestSilentConnectionsAreClosed(t *testing.T) {
 	const short = 50 * time.Millisecond
-	for text, l := range map[string]limits{"": {upTo(1), nil, short, time.Hour, time.Hour}, getRoot[:20]: {upTo(1), nil, short, time.Hour, time.Hour}, getRoot: {upTo(1), nil, time.Hour, short, time.Hour}} {
+	for text, l := range map[string]limits{"": {upTo(1), short, time.Hour, time.Hour}, getRoot[:20]: {upTo(1), short, time.Hour, time.Hour}, getRoot: {upTo(1), time.Hour, short, time.Hour}} {
 		if _, err := io.ReadAll(send(t, serveWithin(t, l), text)); err != nil {
 			t.Errorf("after %q: %v", text, err)
 		}

@@ -43,7 +43,6 @@ type Network struct {
 type limits struct {
 	// connections returns how many may be open at once.
 	connections func() int
-	crowd       *quota.Crowd
 	// greeting is the time for a TLS handshake, and for a request's headers.
 	greeting time.Duration
 	// idle is the time between two requests.
@@ -53,8 +52,8 @@ type limits struct {
 }
 
 var portLimits = limits{
-	connections: func() int { return quota.OpenFiles().Connections() }, crowd: quota.Clients,
-	greeting: 10 * time.Second, idle: 5 * time.Minute, standstill: 30 * time.Second,
+	connections: func() int { return quota.OpenFiles().Connections() },
+	greeting:    10 * time.Second, idle: 5 * time.Minute, standstill: 30 * time.Second,
 }
 
 // StreamWindow is the most of an HTTP/2 request that waits in memory for its handler to read it.
@@ -90,7 +89,6 @@ func (n *Network) Listen(address string) (net.Listener, error) {
 	}
 	n.listening = l.Addr().String()
 	p := newPort(l, portLimits.connections, cmp.Or(n.PortMemory, math.MaxInt32), n.Secure())
-	p.crowd = portLimits.crowd
 	return &listener{Listener: fault.Listener(p), network: n, greeting: portLimits.greeting, complaints: rate.Sometimes{Interval: complainEvery}}, nil
 }
 

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cpu/cores"
-	"example.com/catena/internal/base/files/quota"
 	"example.com/catena/internal/base/wake"
 )
 
@@ -47,8 +46,6 @@ type port struct {
 	*net.TCPListener
 	// connections returns how many the limit on open files allows now.
 	connections func() int
-	// crowd lets clients have more than their part of those. It may be nil.
-	crowd *quota.Crowd
 	// memory is the bytes for all of them, and tlsMemory what each needs for TLS.
 	memory, tlsMemory int
 	freed             wake.Flag
@@ -157,7 +154,7 @@ func (p *port) Close() error {
 func (p *port) enter(a *accepted) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.open-p.crowd.Lent() >= p.places(peer) || !p.fitsNewcomerLocked() {
+	if p.open >= p.places(peer) || !p.fitsNewcomerLocked() {
 		return false
 	}
 	p.open++
@@ -338,7 +335,7 @@ func (p *port) places(c class) int {
 	all := p.connections()
 	switch c {
 	case client:
-		return (all+1)/2 + p.crowd.Extra()
+		return (all + 1) / 2
 	case operator:
 		return all / 8
 	default:
