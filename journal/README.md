@@ -141,6 +141,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [scale](scale.md) | What broke at each size |
 | [scale-runs](scale-runs.md) | The large runs, against their targets |
 | [separate-machines](separate-machines.md) | Level 3 on separate machines: power cuts, lossy links and the full size |
+| [where-the-time-goes](where-the-time-goes.md) | The main job on 120 machines: its limits, its shares of time, and its slowest machines |
 
 ## Operating
 

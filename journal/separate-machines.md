@@ -93,3 +93,50 @@ I had chosen one core as the smallest size that works. It works, but one machine
 
 **The questions.** Do 60 machines of 4 cores carry a million trades/s with no failed call, a tenth of them between realms? How much of that is left with thousands of clients, and does that rate hold through an upgrade from 0.7.0, a flapping rack and a dead machine?
 And at the full 120, where does the time go? On one machine a packet is nearly free, and here it is the main cost, so loopback cannot say. One cluster answers both: it starts with 60, and then grows.
+
+**The set-up** was that of [the plans](../scripts/scale/plans/), at b9248e47: 300 shards on 60 machines, TLS, and 32 load machines of 4 cores. Each run began on new data. Every audit and `catena verify` passed, and so did `promisecheck` on 668,000 calls in four runs.
+The hosts stole 0.3 to 0.6 cores of the mean machine, and up to 2.3 of the worst. Both sizes together took 204 core-hours. [The run on 120](where-the-time-goes.md) has its own entry.
+
+**They do not carry a million.** Each step was 12 s. Gets, saves and logins count among the failed calls.
+
+| Clients; data | Trades/s offered | Applied | Trades' p50; p99, ms | Bare hops' | Failed calls | Catena's cores on a machine |
+|---|---|---|---|---|---|---|
+| 64; 58 GB | 200,000 | All | 35; 157 | 16; 74 | 0 | 0.9 |
+| | **400,000** | All | 46; 172 | 16; 63 | 0 | 1.2 |
+| | 600,000 | 599,000 | 80; 1,466 | 18; 100 | 0.9% | 1.4 |
+| | 800,000 | 789,000 | 115; timed out | 20; 103 | 3.6% | 1.4 |
+| | A million | 864,000 | 309; timed out | 23; 116 | 18% | 1.4 |
+| 2,016; 29 GB | 50,000 | All | 20; 134 | 11; 84 | 0 | 0.7 |
+| | 100,000 | All | 24; 129 | 14; 86 | 0 | 0.8 |
+| | 150,000 | All | 33; 313 | 19; 205 | 0 | 0.9 |
+| | **200,000** | All | 48; 864 | 26; 329 | 0 | 0.9 |
+| | 300,000 | Nearly all | 105; 1,204 | 45; 549 | 3,422 | 1.0 |
+
+The p99 is within twice the bare hops' only with the crowd, up to 150,000, where the crowd's packets slow the bare hops too. The failed calls that I read were shed by clients for an overloaded shard.
+An older build carried 600,000 with no failed call, but on other hosts and with no trades between realms. I did not run the two in turn, so this shows neither a loss nor a gain.
+
+**The faults** ran at 150,000 trades/s from 1,280 clients, half of them of 0.7.0. Each step was 18 s.
+
+| Steps | Trades' p99, ms | Bare hops' | Longest wait | Failed calls |
+|---|---|---|---|---|
+| 0.7.0, with no fault | 864 | 382 | 6.5 s | 1,395 |
+| The members and the first rack are upgraded | 5,341 | 643 | Timed out | 5,656 |
+| The other racks, and `catena upgrade` | 1,065, 1,466 and 438 | 150 to 192 | 8.8 s | 530 |
+| This build, with no fault | 247 | 193 | 2.0 s | 0 |
+| A rack is cut off three times, for 3 s each; the step after | 754; 905 | Cut too; 335 | 6.1 s | 0 |
+| A machine is destroyed; its copies are rebuilt | 371; 385 | 300; 180 | 4.1 s | 0 |
+
+So the flaps and the dead machine failed no call, and **the upgrade failed one in 5,000.** 0.7.0 was already failing calls at that rate, and the racks were restarted by the clock, 15 s apart, without `catena wait`.
+
+**Two starts were lost to my plans,** for about 35 core-hours.
+
+- To load quickly, the first run had 12 players in a realm, of whom six were online. Trades between realms then queued on those few keys: at 400,000 the trades' p99 was 512 ms, and the saves' 207. With 48 online they were 172 and 158.
+  So a small, busy realm with many trades to other realms is a hard case. At a million, that run applied 763,000.
+- Nodes of 0.7.0 turned connections away before 2,016 clients had opened theirs, with 8 GiB and a limit of 20,000 files. This build took them all. So the upgrade ran with fewer.
+
+## Not shown
+
+- 1,000 machines, or this build with more than 150 GB.
+- Any figure on a real network, or on machines that have their cores to themselves.
+- A steady load of over four minutes, or data that exceeds the memory.
+- Any repeat of the runs on 60, 120 and 500 machines.
