@@ -173,6 +173,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 
 | Entry | Subject |
 |---|---|
+| [checks-of-level-3](checks-of-level-3.md) | The last checks: the record under faults, the upgrade, planted faults, and three seeds that fail |
 | [closing-the-known-losses](closing-the-known-losses.md) | The fixes after 0.7.0: what testers found in them, the checks, and the score |
 | [work-that-was-lost](work-that-was-lost.md) | What two lost attempts at speed had shown, and a steadier CI |
 | [where-features-meet](where-features-meet.md) | The hunt for bugs after 0.6.0: what was checked, and what is open. *Superseded in part* |
