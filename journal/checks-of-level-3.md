@@ -29,7 +29,7 @@ Calls went through the Go, TypeScript, Python and C# clients, JSON, gRPC, batche
 | Quick disks | Files in memory, so that loops write drafts. Eight to ten power cuts | Clean, 106,107 | Clean, 59,989 | Clean, 69,996 |
 | Packs | No feed, so that packs are collected. Go alone, and each key has one owner that knows its value | Clean, 53,128 | Clean, 28,813 | Clean, 45,643 |
 
-At 8e44b7d8 the first run had 200 clients and 480 MB on nodes of 256 MiB, and neither it nor the second drew a power cut. Faults have since been dealt from a shuffled deck. On the last build, 21 to 43% of the attempts in the first four runs ended as retryable or unknown. The load has short deadlines and a few very hot keys, and without faults 0.7.0 and 8e44b7d8 failed alike, in about 4%.
+At 8e44b7d8 the first run had 200 clients and 480 MB on nodes of 256 MiB, and neither it nor the second drew a power cut. Faults have since been dealt from a shuffled deck. On the last build, 21 to 43% of the attempts in the first four runs ended as retryable or unknown. The load has short deadlines and a few very hot keys, and without faults 0.7.0 and 8e44b7d8 failed alike, in about 4%. A run of 7955cc45 between those two had 27%, with commits nine times as slow; the machine's load is the likely cause.
 
 What failed:
 
@@ -41,15 +41,17 @@ Not in the record: wrong clocks, full disks, damaged files, standbys, and delaye
 
 ## The simulator
 
-Seeds 770000000 and up ran on 5df4e112. The three failures replay exactly, and none is mended.
+Seeds 770000000 and up ran on 5df4e112. The three failures replay exactly, and none is mended. [The known issues](../docs/decide/known-issues.md) list them. The last two were not traced.
 
 | Seed | What happens | Harm |
 |---|---|---|
-| 770015922 | At level 2, a call gets a replay, and an operator erases the ID. The same call then runs anew, and is refused by its own condition. It is dated 60.001 s after the time of the erasure | **It could have applied.** This looks like an edge of one millisecond in the erasure's fence, but the cause is not proved, and level 3 may have it too |
+| 770015922 | At level 2, a call gets a replay, and an operator erases the ID. The same call then runs anew, and is refused by its own condition. Its clock is exactly a minute fast | **It could have applied** |
 | 770013859 | Three seconds after a name has ended, a guest answers a new call with `TOO_OLD`. The model allows that only after a gap | A call fails, and nothing runs |
 | 770015574 | After a power cut, a node has an alarm because it last ran under an older release | A false alarm |
 
-A plain try of the first on real processes did not show it. A call that is 55 s ahead gets the replay and then `TOO_OLD`, and one that is 65 s ahead gets no replay.
+Prints in the code gave the cause of the first. At the shard's time of 4,879 ms, the call dated 64,879 is just accepted, and its replay leaves a fence of 64,880. An erasure in that same millisecond replaces this fence with the shard's time plus a minute (`fenceAll`), which is 64,879 and lets the call pass. That rule does not look at the level, so level 3 probably has it too.
+
+A plain try on real processes, which did not aim at that millisecond, did not show it. A call that is 55 s ahead gets the replay and then `TOO_OLD`, and one that is 65 s ahead gets no replay.
 
 ## The upgrade from 0.7.0
 
