@@ -99,3 +99,65 @@ At their peak on the Xeon, 34,609 calls failed in 15 s. The first had waited too
 CPU. At 77,000/s on the EPYC, with 2% withheld, the nodes used 1.53 to 1.92 of their 2 cores. In each second a node's loops spent 985 ms on streams, 642 on steps and 48 on the log. The usual turn had a p99 of 17 ms. On another host it had 9 ms at 70,000/s, and 7 at 56,000.
 
 110,000/s allow 164 µs for a trade on full cores, and those runs took 200 to 250. A p99 of 10 ms needs about a fifth of the busiest node to spare, so a trade would have to take about 120.
+
+## The final comparison
+
+0.7.0 (3db67af6) and a759ff3e ran in turn on an otherwise idle EPYC of 32 cores, with steps of 10 s. Both had the newer script and load: 14 loaders of one core and a skew of 0.92, where the target was set with 7 loaders and 0.8. One unrecorded run warmed the machine up, and no other was left out.
+
+```sh
+CATENA=SERVER LOAD_CATENA=NEWER START_IN=16 scripts/crowd.py RATES
+```
+
+0.7.0 scored 49,000, 56,000 and 56,000, and the newer build 70,000 three times. The medians are 56,000 and 70,000. **The target of 110,000 is missed.**
+
+**The ratio of 1.25 may flatter.** We chose 0.7.0's rates from [a trial](lone-calls.md) in which it missed 42,000, and here it twice held the highest of them. It was not offered 63,000. The host also took more from it: in the order below, the machine's cores waited 130, 3.0, 29, 16, 1.8 and 1.7 s for the host's. In the last pair, which was calm, a trade at 56,000/s took 259 µs against 204.
+
+The waits are p99s in ms.
+
+```text
+0.7.0, run 1
+28000: did 28040 cross=20.7 login=14.9 read=10.6 save=29.6 trade=13.8 failed=0 cpu_us=457 load_cores=5.0 stolen=4.4% misses read, trade
+35000: did 34953 cross=17.2 login=10.9 read=7.8 save=28.7 trade=10.3 failed=0 cpu_us=409 load_cores=5.7 stolen=3.0% misses trade
+42000: did 42027 cross=15.9 login=11.8 read=7.3 save=27.8 trade=9.5 failed=0 cpu_us=347 load_cores=6.3 stolen=0.2% holds
+49000: did 49078 cross=15.2 login=10.5 read=7.3 save=27.4 trade=9.0 failed=0 cpu_us=297 load_cores=6.9 stolen=0.1% holds
+56000: did 55958 cross=68.1 login=23.7 read=23.8 save=43.5 trade=30.6 failed=0 cpu_us=270 load_cores=7.5 stolen=0.1% misses cross, read, trade
+audit=ok score=49000
+a759ff3e, run 1
+49000: did 48960 cross=13.1 login=8.0 read=6.4 save=24.6 trade=7.0 failed=0 cpu_us=236 load_cores=6.9 stolen=0.1% holds
+56000: did 56103 cross=17.8 login=11.2 read=7.9 save=25.0 trade=9.1 failed=0 cpu_us=224 load_cores=7.5 stolen=0.2% holds
+63000: did 62985 cross=11.9 login=9.5 read=6.1 save=25.0 trade=6.8 failed=0 cpu_us=226 load_cores=8.0 stolen=0.1% holds
+70000: did 69956 cross=12.8 login=9.9 read=6.5 save=25.3 trade=7.3 failed=0 cpu_us=212 load_cores=8.5 stolen=0.1% holds
+77000: did 77063 cross=30.8 login=16.3 read=12.5 save=30.0 trade=15.8 failed=0 cpu_us=200 load_cores=8.9 stolen=0.1% misses cross, read, trade
+84000: did 84020 cross=62.5 login=31.1 read=29.2 save=43.5 trade=34.8 failed=0 cpu_us=189 load_cores=9.7 stolen=0.1% misses cross, read, trade
+audit=ok score=70000
+0.7.0, run 2
+28000: did 28018 cross=13.2 login=7.5 read=6.0 save=24.6 trade=7.0 failed=0 cpu_us=366 load_cores=4.7 stolen=1.0% holds
+35000: did 34864 cross=15.1 login=8.2 read=6.5 save=25.5 trade=8.3 failed=0 cpu_us=361 load_cores=5.6 stolen=0.7% holds
+42000: did 41922 cross=10.8 login=7.2 read=5.0 save=25.2 trade=6.2 failed=0 cpu_us=332 load_cores=6.2 stolen=0.3% holds
+49000: did 48949 cross=21.6 login=12.9 read=8.6 save=27.4 trade=10.9 failed=0 cpu_us=301 load_cores=7.1 stolen=0.6% misses trade
+56000: did 56051 cross=15.5 login=10.7 read=7.4 save=28.0 trade=9.3 failed=0 cpu_us=280 load_cores=7.8 stolen=1.0% holds
+audit=ok score=56000
+a759ff3e, run 2
+49000: did 48935 cross=12.2 login=8.0 read=6.2 save=24.7 trade=6.7 failed=0 cpu_us=248 load_cores=7.1 stolen=0.3% holds
+56000: did 55925 cross=10.9 login=6.9 read=5.3 save=24.4 trade=6.0 failed=0 cpu_us=214 load_cores=7.5 stolen=0.1% holds
+63000: did 63092 cross=40.7 login=14.5 read=14.8 save=26.8 trade=20.2 failed=0 cpu_us=219 load_cores=8.0 stolen=0.1% misses cross, read, trade
+70000: did 70026 cross=14.8 login=9.9 read=7.2 save=25.1 trade=8.1 failed=0 cpu_us=208 load_cores=8.5 stolen=0.1% holds
+77000: did 77104 cross=37.1 login=19.5 read=17.5 save=33.5 trade=21.6 failed=0 cpu_us=206 load_cores=9.4 stolen=0.9% misses cross, read, trade
+84000: did 84002 cross=86.0 login=32.6 read=34.6 save=44.8 trade=41.5 failed=0 cpu_us=195 load_cores=10.2 stolen=1.2% misses cross, read, trade
+audit=ok score=70000
+0.7.0, run 3
+28000: did 27987 cross=9.8 login=5.5 read=4.4 save=24.3 trade=5.3 failed=0 cpu_us=339 load_cores=4.6 stolen=0.1% holds
+35000: did 34967 cross=9.9 login=6.1 read=4.5 save=24.6 trade=5.5 failed=0 cpu_us=311 load_cores=5.3 stolen=0.1% holds
+42000: did 41935 cross=19.1 login=9.7 read=7.2 save=25.3 trade=9.3 failed=0 cpu_us=295 load_cores=6.0 stolen=0.1% holds
+49000: did 48949 cross=20.2 login=7.6 read=7.5 save=25.7 trade=9.7 failed=0 cpu_us=269 load_cores=6.5 stolen=0.1% holds
+56000: did 55973 cross=13.7 login=9.0 read=6.5 save=26.8 trade=8.3 failed=0 cpu_us=259 load_cores=7.4 stolen=0.1% holds
+audit=ok score=56000
+a759ff3e, run 3
+49000: did 49031 cross=10.8 login=6.9 read=5.2 save=24.2 trade=5.9 failed=0 cpu_us=219 load_cores=6.4 stolen=0.1% holds
+56000: did 56025 cross=13.7 login=8.1 read=6.8 save=24.7 trade=7.1 failed=0 cpu_us=204 load_cores=7.1 stolen=0.1% holds
+63000: did 63020 cross=10.9 login=7.8 read=5.6 save=24.7 trade=6.1 failed=0 cpu_us=196 load_cores=7.6 stolen=0.1% holds
+70000: did 70193 cross=15.7 login=11.5 read=7.9 save=25.7 trade=9.1 failed=0 cpu_us=202 load_cores=8.4 stolen=0.1% holds
+77000: did 76977 cross=23.9 login=15.7 read=11.2 save=28.7 trade=13.9 failed=0 cpu_us=192 load_cores=8.8 stolen=0.1% misses read, trade
+84000: did 83530 cross=86.0 login=33.8 read=35.6 save=45.1 trade=38.1 failed=0 cpu_us=190 load_cores=10.1 stolen=0.2% misses cross, read, trade
+audit=ok score=70000
+```
