@@ -229,8 +229,8 @@ func (x *execution) newPayload() (room []byte) {
 	return room
 }
 
-// log adds a record that takes the next version.
-func (x *execution) log(rec record.Record) { x.logAs(rec, x.nextVersion()) }
+// log adds a record that takes the next version, and returns its changes.
+func (x *execution) log(rec record.Record) []record.Change { return x.logAs(rec, x.nextVersion()) }
 
 // logAs adds a record with this version, or with none if that is zero, and returns its changes.
 func (x *execution) logAs(rec record.Record, version wire.Version) []record.Change {

@@ -11,6 +11,7 @@ import (
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/record"
+	"example.com/catena/internal/storage/store/rows"
 	"example.com/catena/internal/storage/txn"
 )
 
@@ -138,11 +139,11 @@ func (x *callExecution) expireNamed(r *request) (cold, kept bool) {
 
 // expireWritten follows an applied commit. A key that it has given a past deadline goes in the same entry,
 // so that no read sees it, and an import cannot bring back one that has expired.
-func (x *callExecution) expireWritten(partition []byte, writes []txn.Write) {
+func (x *callExecution) expireWritten(partition []byte, logged []record.Change) {
 	var due [][]byte
-	for i := range writes {
-		if w := &writes[i]; w.Value.Deadline.Before(x.timing.due) && !x.isHeld(partition, w.Key) {
-			due = append(due, w.Key)
+	for i := range logged {
+		if c := &logged[i]; c.Value.Deadline.Before(x.timing.due) && c.Key.Space == rows.Data && !x.isHeld(partition, c.Key.Name) {
+			due = append(due, c.Key.Name)
 		}
 	}
 	x.logExpiry(due)

@@ -98,10 +98,7 @@ func (x *callExecution) runFirst(r *request, answer ids.Answer) error {
 	if moved != nil {
 		x.decide(r, moved)
 	}
-	x.record(r, result)
-	if result.Outcome.Status == wire.Applied {
-		x.expireWritten(r.Partition, result.Writes)
-	}
+	x.expireWritten(r.Partition, x.record(r, result))
 	return nil
 }
 
@@ -131,8 +128,8 @@ func (x *callExecution) commit(r *request) (result *txn.Result, moved [][]byte, 
 	return result, nil, x.view.orSpoiled(err)
 }
 
-// record makes an outcome final.
-func (x *callExecution) record(r *request, result *txn.Result) {
+// record makes an outcome final, and returns its changes.
+func (x *callExecution) record(r *request, result *txn.Result) []record.Change {
 	x.start()
 	space, name := r.id()
 	x.reply = record.AppendFullVerdict(x.reply[:0], &r.Request, r.all, &result.Outcome, x.stampFor(r))
@@ -144,7 +141,7 @@ func (x *callExecution) record(r *request, result *txn.Result) {
 		version = x.nextVersion()
 	}
 	x.payload = x.header.AppendCommit(x.payload, &id, result, version)
-	x.takeIn(version)
+	changes := x.takeIn(version)
 	if r.keptUntil != 0 {
 		x.keepID(r, id.Verdict)
 	}
@@ -153,4 +150,5 @@ func (x *callExecution) record(r *request, result *txn.Result) {
 	if !id.Named {
 		x.overlay.ticker.Accept(ids.TimeOf(name))
 	}
+	return changes
 }
