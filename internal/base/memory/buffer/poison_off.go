@@ -1,5 +1,0 @@
-//go:build !race && !faults
-
-package buffer
-
-const poisons = false
