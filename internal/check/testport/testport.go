@@ -6,11 +6,12 @@ package testport
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"syscall"
 	"testing"
+
+	"example.com/catena/internal/base/net/transport"
 )
 
 // Dead returns an address that refuses connections until the test ends, unless the test itself listens there.
@@ -28,16 +29,25 @@ func Dead(t testing.TB) string {
 	return fmt.Sprint("127.0.0.1:", bound.(*syscall.SockaddrInet4).Port)
 }
 
-// Server returns one that is not started yet, and that the test may close early.
+// Server returns one that agrees to checksums, as Catena's own callers demand. It is not started yet, and the test may close it early.
 func Server(t testing.TB, handler http.Handler) *httptest.Server {
 	t.Helper()
-	listener, err := net.Listen("tcp", Dead(t))
+	var network transport.Network
+	listener, err := network.Listen(Dead(t))
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
+	server := &httptest.Server{Listener: listener, Config: network.Server(handler)}
 	t.Cleanup(server.Close)
 	return server
+}
+
+// Serve starts a Server, and returns its address.
+func Serve(t testing.TB, handler http.Handler) (address string) {
+	t.Helper()
+	server := Server(t, handler)
+	server.Start()
+	return server.Listener.Addr().String()
 }
 
 // Free reports whether a server could listen on the port. It does not try that, since a process
