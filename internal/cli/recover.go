@@ -69,14 +69,15 @@ func heldUp(shard *admin.Shard, node cluster.NodeName) bool {
 }
 
 type acceptLossCommand struct {
-	Shard cluster.ShardID `arg:"" help:"The shard's number."`
+	Shard cluster.ShardID  `arg:"" help:"The shard's number."`
+	Keep  cluster.NodeName `env:"-" placeholder:"NODE" help:"A node that has the history to go on from. It is needed if the shard has two."`
 
 	clusterFlags `embed:""`
 }
 
 func (c *acceptLossCommand) Run(ctx context.Context) error {
 	return c.withAdmin(func(operator *admin.Client) error {
-		if err := operator.AcceptLoss(ctx, c.Shard); err != nil {
+		if err := operator.AcceptLoss(ctx, c.Shard, c.Keep); err != nil {
 			return err
 		}
 		return c.outcome(watch(ctx, operator, c.Timeout, func(s *admin.Status) bool {

@@ -140,7 +140,7 @@ func decideWord(p *plan.Planner, path string, r admin.Request) (*state.Change, e
 	case admin.DestroyedPath:
 		return p.Commands.DeclareDestroyed(r.Node)
 	case admin.AcceptLossPath:
-		return p.Commands.AcceptLoss(*r.Shard)
+		return p.Commands.KeepHistory(*r.Shard, r.Keep)
 	case admin.DiscardPath:
 		return p.Commands.Discard(r.Node, r.Shard)
 	case admin.AddShardsPath:

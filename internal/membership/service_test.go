@@ -220,7 +220,7 @@ func TestOperatorCalls(t *testing.T) {
 	r := startRig(t)
 	ctx := t.Context()
 	wantError(t, r.admin.Drain(ctx, "nobody"), `no node named "nobody"`)
-	wantError(t, r.admin.AcceptLoss(ctx, 99), "no shard 99")
+	wantError(t, r.admin.AcceptLoss(ctx, 99, ""), "no shard 99")
 	wantError(t, r.admin.Call(ctx, admin.AcceptLossPath, admin.Request{}), `needs a "shard"`)
 	wantError(t, r.admin.Remove(ctx, "n3"), "drain it")
 	check(t, r.admin.Drain(ctx, "n2"))

@@ -186,7 +186,11 @@ func (op *operator) forceRecoveries() {
 			s.epochAt = op.now
 			op.start(op.addNode())
 		case accepted || waited >= 2*op.planner.Patience:
-			return unlessRefused(p.Commands.AcceptLoss(s.id)), nil
+			var keep cluster.NodeName
+			if names := p.Status.Explain(s.id).Keepable; len(names) > 0 {
+				keep = names[0]
+			}
+			return unlessRefused(p.Commands.KeepHistory(s.id, keep)), nil
 		}
 		return nil, nil
 	})

@@ -45,7 +45,7 @@ func TestTheOperatorChoosesBetweenTwoRebuildsThatHeardNoNodeInCommon(t *testing.
 			s.require(strings.Contains(s.explain().Problem, "two histories"), "the service does not say why it waits")
 			s.stop(loser, false)
 			s.runFor(5 * time.Second)
-			s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.AcceptLoss(s.id) })
+			s.service.order(func(p *plan.Planner) (*state.Change, error) { return p.Commands.KeepHistory(s.id, winner.name) })
 			s.write()
 			s.start(loser)
 			s.runFor(10 * time.Second)

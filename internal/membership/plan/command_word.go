@@ -52,7 +52,7 @@ func (j *Commands) RecoverWithout(names []string) (*state.Change, error) {
 			if recovery := s.record.Config.Recovery; recovery == nil || recovery.Assembly != nil {
 				continue
 			}
-			if t := j.recoverer.tally(s); slices.Contains(t.dispensable(s), n) {
+			if t := j.recoverer.tally(s); slices.Contains(j.recoverer.dispensable(s, t), n) {
 				needed = true
 				j.edit(s, func(r *state.ShardRecord) {
 					giveWord(r, t.best.name(r.Config.Epoch))
@@ -87,11 +87,19 @@ func (j *Commands) absentNodes(name string) ([]*node, error) {
 // AcceptLoss lets a shard that cannot be recovered in full carry on from what
 // the reachable nodes hold. Acknowledged writes may be lost.
 func (j *Commands) AcceptLoss(id cluster.ShardID) (*state.Change, error) {
+	return j.KeepHistory(id, "")
+}
+
+// KeepHistory is AcceptLoss for the history that a node has. The name may be empty unless the shard has two.
+func (j *Commands) KeepHistory(id cluster.ShardID, keep cluster.NodeName) (*state.Change, error) {
 	j.sync()
 	if int(id) >= len(j.shards) {
 		return nil, fmt.Errorf("there is no shard %d: the cluster has shards 0 to %d", id, len(j.shards)-1)
 	}
 	s := j.shards[id]
+	if keep != "" && j.listed(keep) == nil {
+		return nil, fmt.Errorf("there is no node named %q", keep)
+	}
 	if s.record.LastOpenMembers() == nil {
 		return nil, fmt.Errorf("shard %d has never taken a write, so it has nothing to lose", id)
 	}
@@ -102,6 +110,9 @@ func (j *Commands) AcceptLoss(id cluster.ShardID) (*state.Change, error) {
 		}
 	}
 	if s.record.AcceptLoss {
+		if err := j.checkSameHistory(s, keep); err != nil {
+			return nil, err
+		}
 		// Another seal would only void the reports and begin the wait for them anew.
 		return j.change(), nil
 	}
@@ -117,14 +128,41 @@ func (j *Commands) AcceptLoss(id cluster.ShardID) (*state.Change, error) {
 		if due := t.due(); len(due) > 0 {
 			return nil, fmt.Errorf("shard %d has yet to hear what is left on %s: %w", id, joinNames(namesOf(due)), ErrReportsDue)
 		}
-		if len(j.recoverer.rivalsUp(s, t)) > 0 {
-			return nil, fmt.Errorf("shard %d has two histories, which the status lists: first stop the nodes that have the one to give up", id)
+		if err := j.checkChoice(s, t, keep); err != nil {
+			return nil, err
 		}
 		reach = t.best.name(s.record.Config.Epoch)
+	} else if keep != "" {
+		return nil, fmt.Errorf("shard %d has yet to ask its nodes what they hold: %w", id, ErrReportsDue)
 	}
 	j.edit(s, func(r *state.ShardRecord) { r.AcceptLoss, r.Without, r.Reach = true, nil, reach })
 	j.recoverer.seal(s)
 	return j.change(), nil
+}
+
+// checkChoice refuses a word unless the history within reach is the only one, or that of the node to keep.
+func (j *Commands) checkChoice(s *shard, t *tally, keep cluster.NodeName) error {
+	switch {
+	case len(j.recoverer.rivalsUp(s, t)) > 0:
+		return fmt.Errorf("shard %d has two histories, which the status lists: first stop the nodes that have the one to give up", s.id)
+	case keep == "" && j.recoverer.contested(s, t):
+		return fmt.Errorf("shard %d may have two histories, which the status lists: name a node that has the one to go on from, with --keep", s.id)
+	case keep != "" && !slices.Contains(t.keepable(), keep):
+		return fmt.Errorf("node %q is not up with a copy of shard %d, so the shard cannot go on from its history", keep, s.id)
+	}
+	return nil
+}
+
+// checkSameHistory refuses to repeat a word for a node whose history it is not known to be for.
+func (j *Commands) checkSameHistory(s *shard, keep cluster.NodeName) error {
+	if keep == "" {
+		return nil
+	}
+	n, reach := j.node(keep), s.record.Reach
+	if h := s.claim(n, n.Peer).Holdings; h == nil || !h.Table.Has(reach) {
+		return fmt.Errorf("the loss of shard %d is already accepted, for %s, and node %q has not shown that history: the status says what the shard waits for", s.id, historyNamed(reach), keep)
+	}
+	return nil
 }
 
 // historyNamed words a record's Reach.

@@ -346,8 +346,8 @@ func (j *recoverer) bindWord(s *shard, t *tally) {
 }
 
 // dispensable returns the absent nodes that s waits for, unless something shows that the others lack writes.
-func (t *tally) dispensable(s *shard) []*node {
-	if t.survivor || s.record.AcceptLoss || t.shortfall(s.record, t.best, true) != noObstacle {
+func (j *recoverer) dispensable(s *shard, t *tally) []*node {
+	if t.survivor || s.record.AcceptLoss || j.contested(s, t) || t.shortfall(s.record, t.best, true) != noObstacle {
 		return nil
 	}
 	// After a rebuild the whole last chain may be among them. Nothing would then have sealed it, so it must not be running unheard.

@@ -79,3 +79,32 @@ func (j *recoverer) rivalsUp(s *shard, t *tally) []*node {
 	up.pieces = t.sources
 	return j.rivals(s, &up)
 }
+
+// silentRivals returns the nodes that have no report now, and have shown an entry which the history within reach lacks.
+// The record has no table of theirs, so that may also be a later part of the same history.
+func (j *recoverer) silentRivals(s *shard, t *tally) (nodes []*node) {
+	if !s.record.Unsure || t.best.tip.Seq == 0 {
+		return nil
+	}
+	for _, shown := range s.record.Evidence.Shown {
+		if n := j.node(shown.Node); slices.Contains(t.unreported, n) && shown.Last.Seq > 0 && !t.best.table.Has(shown.Last) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// contested reports whether the nodes may have shown more than one history. Which of them are up then says nothing of the operator's choice.
+func (j *recoverer) contested(s *shard, t *tally) bool {
+	return s.record.Unsure && t.best.tip.Seq > 0 && len(j.rivals(s, t))+len(j.silentRivals(s, t)) > 0
+}
+
+// keepable returns the nodes by which an operator can name the history within reach.
+func (t *tally) keepable() (names []cluster.NodeName) {
+	for _, c := range t.sources {
+		if c.Last.Seq > 0 {
+			names = append(names, c.from.Node)
+		}
+	}
+	return names
+}

@@ -58,7 +58,7 @@ func TestARebuildWaitsForStoppedNodesThatAResumedChainNeverHeard(t *testing.T) {
 
 	w.kill(old...)
 	w.run(20 * time.Second)
-	w.commit(w.planner.Commands.AcceptLoss(0))
+	w.commit(w.planner.Commands.KeepHistory(0, moved[0].Node))
 	var end cluster.Position
 	// The model's own checks know only the history that served last, so they are not given the choice.
 	w.committed[0], w.tables[0] = acknowledged.Seq, moved[0].copies[0].table
@@ -149,7 +149,7 @@ func chooseMoved(t *testing.T) (w *world, old, moved []*machine, chosen cluster.
 	_, err := w.planner.Commands.AcceptLoss(0)
 	w.want(errors.Is(err, ErrReportsDue), "before any report, the word ends with %v", err)
 	w.run(20 * time.Second)
-	w.commit(w.planner.Commands.AcceptLoss(0))
+	w.commit(w.planner.Commands.KeepHistory(0, moved[0].Node))
 	w.committed[0], w.tables[0] = chosen.Seq, moved[0].copies[0].table
 	return w, old, moved, chosen
 }
@@ -168,10 +168,45 @@ func TestAnAcceptedLossNeverTurnsToTheHistoryThatWasGivenUp(t *testing.T) {
 			w.startAll(moved...)
 		}
 		w.run(20 * time.Second)
-		w.commit(w.planner.Commands.AcceptLoss(0))
+		w.commit(w.planner.Commands.KeepHistory(0, moved[0].Node))
 		w.await(time.Minute, "the shard serves", func() bool { return w.config(0).Open })
 		w.want(w.chain(0)[0].copies[0].table.Has(chosen), "the shard serves without %v", chosen)
 	}
+}
+
+func TestNodesThatChangeSidesDoNotChooseAHistory(t *testing.T) {
+	for _, keepOld := range []bool{false, true} {
+		w, chosen, givenUp, _ := forkedWorld(t)
+		w.haltBy(givenUp[0].Registration)
+		for _, m := range givenUp {
+			m.isolated = false
+		}
+		if !keepOld {
+			chosen, givenUp = givenUp, chosen
+		}
+		w.elect()
+		w.rebuild(Attestation{Nodes: 6})
+		w.run(time.Second)
+		w.kill(slices.Concat(chosen, givenUp)...)
+		w.elect()
+		w.startAll(givenUp...)
+		w.run(20 * time.Second)
+
+		e := w.planner.Status.Explain(0)
+		w.want(strings.Contains(e.Problem, "two histories") && len(e.RecoversWithout) == 0, "the status has forgotten the other history: %+v", e)
+		_, err := w.planner.Commands.AcceptLoss(0)
+		w.want(err != nil && strings.Contains(err.Error(), "--keep"), "a word that names no history ends with %v", err)
+		_, err = w.planner.Commands.KeepHistory(0, chosen[0].Node)
+		w.want(err != nil && strings.Contains(err.Error(), "is not up"), "a word for the absent history ends with %v", err)
+		_, err = w.planner.Commands.RecoverWithout([]string{string(chosen[0].Node)})
+		w.want(err != nil, "the shard may go on without the other history, although no loss is accepted")
+	}
+}
+
+func TestAnAcceptedLossIsNotRepeatedForTheOtherHistory(t *testing.T) {
+	w, old, _, _ := chooseMoved(t)
+	_, err := w.planner.Commands.KeepHistory(0, old[0].Node)
+	w.want(err != nil && strings.Contains(err.Error(), "already accepted"), "the word ends with %v", err)
 }
 
 func TestALossThatIsAcceptedForNoEntriesTakesNoHistory(t *testing.T) {

@@ -49,6 +49,8 @@ type Explanation struct {
 	RecoversWithout []cluster.NodeName `json:"recovers_without,omitempty"`
 	// Unsure is set if those nodes may hold a later chain than any that has reported.
 	Unsure bool `json:"unsure,omitempty"`
+	// Keepable lists the nodes that KeepHistory may name, if AcceptLoss needs a name.
+	Keepable []cluster.NodeName `json:"keepable,omitempty"`
 	// Lapsed is set if an operator's word has lapsed, and what it was given for is still out of reach.
 	Lapsed bool `json:"lapsed,omitempty"`
 	// KeptBy lists the nodes that keep a copy or a file under an alarm.

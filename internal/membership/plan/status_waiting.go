@@ -107,7 +107,7 @@ func (j *Status) explainRecovery(s *shard, e *Explanation) {
 		if len(t.outsiders) > 0 {
 			e.note("the membership service has restarted, and too few members of other chains have shown that its folders are the newest: start %s", e.waitFor(t.outsiders...))
 		}
-		e.RecoversWithout = namesOf(t.dispensable(s))
+		e.RecoversWithout = namesOf(j.recoverer.dispensable(s, t))
 		if o := t.shortfall(s.record, t.best, true); len(t.expected) == 0 && (o == rolledBack || o == gap) {
 			e.note("the nodes that are up lack some writes, so the only other way on is to accept the loss (`catena accept-loss %d`)", s.id)
 		}
@@ -134,17 +134,29 @@ func (j *Status) explainRecovery(s *shard, e *Explanation) {
 
 // explainRivals says which nodes have which history, and reports whether that is what s waits for.
 func (j *Status) explainRivals(s *shard, t *tally, e *Explanation) bool {
-	rivals := j.recoverer.rivals(s, t)
-	if len(rivals) == 0 || !s.record.Unsure || s.record.AcceptLoss {
+	if !s.record.Unsure || s.record.AcceptLoss {
 		return false
 	}
+	if j.recoverer.contested(s, t) {
+		e.Keepable = t.keepable()
+	}
+	rivals, silent := j.recoverer.rivals(s, t), j.recoverer.silentRivals(s, t)
 	var others []*node
 	for _, c := range t.pieces {
 		if c.Last.Seq > 0 && !slices.Contains(rivals, c.from) {
 			others = append(others, c.from)
 		}
 	}
-	e.note("the shard has two histories, since it went on from older folders or without some nodes: one is on %s, and the other on %s. "+
-		"Stop the nodes that have the one to give up, and once they show as down, accept the loss (`catena accept-loss %d`)", e.waitFor(rivals...), e.waitFor(others...), s.id)
+	switch {
+	case len(rivals) > 0:
+		e.note("the shard has two histories, since it went on from older folders or without some nodes: one is on %s, and the other on %s. "+
+			"Stop the nodes that have the one to give up, and once they show as down, name a node that has the other (`catena accept-loss %d --keep NODE`)",
+			e.waitFor(rivals...), e.waitFor(others...), s.id)
+	case len(silent) > 0 && len(t.due()) == 0:
+		e.note("the shard may have two histories, since %s showed entries that %s lack. Start the absent nodes, "+
+			"or give their entries up by naming a node that is up (`catena accept-loss %d --keep NODE`)", e.waitFor(silent...), joinNames(namesOf(others)), s.id)
+	default:
+		return false
+	}
 	return true
 }
