@@ -40,6 +40,8 @@ type Status struct {
 	Whole bool `json:"whole"`
 	// LostRanges has the hashes that a forced recovery has left without a shard.
 	LostRanges []cluster.HashRange `json:"lost_ranges,omitempty"`
+	// NoneToSpare says why the stop of a node closes shards even while all is well, if it does.
+	NoneToSpare string `json:"none_to_spare,omitempty"`
 	// Problem says in plain words what is wrong with the cluster, if anything.
 	Problem    string          `json:"problem,omitempty"`
 	Membership []ServiceMember `json:"membership"`
@@ -147,6 +149,9 @@ type Shard struct {
 	Sealed bool `json:"sealed"`
 	// Benched is a node that has held the chain up, and has a stand-in or is catching up, if the shard lacks nothing else. It has not restarted since.
 	Benched cluster.NodeName `json:"benched,omitempty"`
+	// StopRisk is set if the stop of one more node would leave it one full copy, or with StopCloses, would close it.
+	StopRisk   string `json:"stop_risk,omitempty"`
+	StopCloses bool   `json:"stop_closes,omitempty"`
 	// Access is set while the shard turns calls away on an operator's word. It may be available and whole all the same.
 	Access cluster.Access `json:"access,omitempty"`
 	// Backlog says that it keeps changes for an archive which is behind, and Archive is the ID of that, if it is known.

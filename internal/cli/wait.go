@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/catena/internal/admin"
@@ -15,7 +16,7 @@ import (
 
 type waitCommand struct {
 	Nodes int           `env:"-" placeholder:"N" help:"Also wait until this many nodes are up and hold replicas."`
-	Whole bool          `env:"-" default:"true" negatable:"" help:"Wait until every shard has had all its full copies. With --no-whole, one slow node in 50 may have had stand-ins all along, and the next stop can leave a shard one full copy."`
+	Whole bool          `env:"-" default:"true" negatable:"" help:"Wait until every shard has all its full copies. With --no-whole, one node in 50 may be slow and have stand-ins, and the next stop can leave a shard one full copy."`
 	For   time.Duration `env:"-" default:"10m" help:"Give up after this long."`
 
 	clusterFlags `embed:""`
@@ -29,8 +30,6 @@ const (
 	quietFor = 2 * time.Second
 	// Among many nodes some are always slow, so one in benchedShare may be benched.
 	benchedShare = 50
-	// After inTurnAfter without a moment at which all shards are whole, it is enough that each has been.
-	inTurnAfter = 30 * time.Second
 )
 
 func (c *waitCommand) Run(ctx context.Context, console *Console) error {
@@ -50,6 +49,9 @@ func (c *waitCommand) wait(ctx context.Context, console *Console, operator *admi
 		if err == nil && !s.Whole {
 			console.note("not waiting for these nodes, which have been slow and have stand-ins: %v", benched(s))
 		}
+		if err == nil && s.NoneToSpare != "" {
+			console.note("the stop of a node will close its shards, since %s", s.NoneToSpare)
+		}
 		if err == nil || final {
 			return err
 		} else if ctx.Err() != nil {
@@ -63,24 +65,20 @@ func (c *waitCommand) wait(ctx context.Context, console *Console, operator *admi
 type gate struct {
 	command *waitCommand
 	last    admin.Status
-	// began is the time of the first status, and since is when the cluster came to rest.
-	began, since time.Time
+	// since is when the cluster came to rest.
+	since time.Time
 	// restless has the shards that have done without a node. In a large cluster some always do, so their epochs do not count there.
 	restless map[cluster.ShardID]bool
-	// wasWhole has those that have been whole, and have since lacked more than a benched node only briefly. brokenAt is when that began.
-	wasWhole map[cluster.ShardID]bool
-	brokenAt map[cluster.ShardID]time.Time
 }
 
 func (c *waitCommand) newGate() *gate {
-	return &gate{command: c, restless: map[cluster.ShardID]bool{}, wasWhole: map[cluster.ShardID]bool{}, brokenAt: map[cluster.ShardID]time.Time{}}
+	return &gate{command: c, restless: map[cluster.ShardID]bool{}}
 }
 
 // check returns nil when any one process can be stopped safely.
 func (g *gate) check(s *admin.Status, now time.Time) error {
-	g.began = cmp.Or(g.began, now)
-	g.note(s, now)
-	err := cmp.Or(g.whole(s, now), g.command.running(s))
+	g.note(s)
+	err := cmp.Or(g.command.whole(s), g.command.spare(s), g.command.running(s))
 	if g.changed(s) || err != nil && mayBench(s) == 0 {
 		g.since = now
 	}
@@ -93,21 +91,13 @@ func (g *gate) check(s *admin.Status, now time.Time) error {
 	return launch.Ready(s, nil)
 }
 
-func (g *gate) note(s *admin.Status, now time.Time) {
+func (g *gate) note(s *admin.Status) {
 	if mayBench(s) == 0 {
 		return
 	}
 	for i := range s.Shards {
 		shard := &s.Shards[i]
-		if shard.Whole || shard.Benched != "" {
-			delete(g.brokenAt, shard.ID)
-		} else if g.brokenAt[shard.ID] = cmp.Or(g.brokenAt[shard.ID], now); now.Sub(g.brokenAt[shard.ID]) >= quietFor {
-			delete(g.wasWhole, shard.ID)
-		}
-		switch {
-		case shard.Whole:
-			g.wasWhole[shard.ID] = true
-		case shard.Benched != "" || slices.ContainsFunc(shard.Members, func(m admin.Member) bool { return m.StandIn }):
+		if !shard.Whole && (shard.Benched != "" || slices.ContainsFunc(shard.Members, func(m admin.Member) bool { return m.StandIn })) {
 			g.restless[shard.ID] = true
 		}
 	}
@@ -138,19 +128,30 @@ func benched(s *admin.Status) (nodes []cluster.NodeName) {
 	return slices.Compact(nodes)
 }
 
-// whole returns nil if the shards lack nothing but a few benched nodes. One that has restarted is never among those before it has caught up.
-func (g *gate) whole(s *admin.Status, now time.Time) error {
-	most, strict := mayBench(s), g.command.Whole
-	if most == 0 || strict && now.Sub(g.began) < inTurnAfter {
+// whole returns nil if the shards lack nothing, or with --no-whole, only a few benched nodes. One that has restarted is never among those before it has caught up.
+func (c *waitCommand) whole(s *admin.Status) error {
+	most := mayBench(s)
+	if most == 0 || c.Whole {
 		return launch.Whole(s, nil)
 	}
 	for i := range s.Shards {
-		if shard := &s.Shards[i]; !shard.Whole && (shard.Benched == "" || strict && !g.wasWhole[shard.ID]) {
+		if shard := &s.Shards[i]; !shard.Whole && shard.Benched == "" {
 			return fmt.Errorf("shard %d: %s", shard.ID, shard.Problem)
 		}
 	}
 	if count := len(benched(s)); count > most {
 		return fmt.Errorf("%d nodes have been slow and are not back in their chains, and at most %d may be", count, most)
+	}
+	return nil
+}
+
+// spare returns nil if the service has found that each shard can do without any one more node.
+func (c *waitCommand) spare(s *admin.Status) error {
+	for i := range s.Shards {
+		shard := &s.Shards[i]
+		if excused := !c.Whole && shard.Benched != "" && !shard.StopCloses; shard.StopRisk != "" && !excused {
+			return errors.New(strings.TrimSuffix(fmt.Sprintf("shard %d: %s; %s", shard.ID, shard.StopRisk, shard.Problem), "; "))
+		}
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ func benchInTurn(s *admin.Status, second, nodes int) {
 	for i := range second + nodes {
 		shard := &s.Shards[i]
 		if shard.Epoch += cluster.Epoch(second); i >= second {
-			shard.Whole, shard.Benched = false, s.Nodes[i].Name
+			shard.Whole, shard.Benched, shard.StopRisk = false, s.Nodes[i].Name, "a stop would leave it one full copy"
 		}
 	}
 }
@@ -55,6 +55,8 @@ func TestWhatAWaitPutsUpWith(t *testing.T) {
 				s.Shards[second].Benched, s.Ready = "", false
 			}
 		}},
+		"a whole shard that cannot spare a node":               {nodes: 10, change: func(s *admin.Status, _ int) { s.Shards[3].StopRisk = "a stop would leave it one full copy" }},
+		"a slow node, beside which a stop would close a shard": {nodes: 100, benched: 1, change: func(s *admin.Status, second int) { s.Shards[second].StopCloses = true }},
 		"a member that is down": {nodes: 100, benched: 1, change: func(s *admin.Status, _ int) {
 			s.Membership = []admin.ServiceMember{{State: admin.ServiceDown}}
 		}},
@@ -88,19 +90,19 @@ func TestAWaitExcusesNoNodeUnlessItIsToldTo(t *testing.T) {
 		}
 		s := wholeStatus(100)
 		benchInTurn(s, 0, 1)
-		if err := parsed.Wait.newGate().whole(s, time.Time{}); (err == nil) != excuses {
+		if err := parsed.Wait.whole(s); (err == nil) != excuses {
 			t.Errorf("%s: %v", args, err)
 		}
 	}
 }
 
-func TestAWaitEndsAmongSlowNodesOnceEachShardHasBeenWhole(t *testing.T) {
+func TestAWaitEndsAmongSlowNodesOnlyWhenAllShardsAreWhole(t *testing.T) {
 	const nodes, longest = 200, 100
 	for name, c := range map[string]struct {
 		change func(s *admin.Status, second int)
 		endsAt int
 	}{
-		"slow nodes in turn": {func(s *admin.Status, second int) { benchInTurn(s, second, 2) }, 30},
+		"slow nodes in turn": {func(s *admin.Status, second int) { benchInTurn(s, second, 2) }, longest},
 		"for ten seconds": {func(s *admin.Status, second int) {
 			if benchInTurn(s, min(second, 10), 2*min(max(10-second, 0), 1)); second >= 10 {
 				s.Whole = true

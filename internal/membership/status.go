@@ -94,7 +94,7 @@ func (s *service) describe(leading bool, members ...admin.ServiceMember) *admin.
 		return status
 	}
 	status.Upgrade = describeUpgrade(planner, all.Levels, status)
-	status.LostRanges = planner.Status.LostRanges()
+	status.LostRanges, status.NoneToSpare = planner.Status.LostRanges(), planner.Status.NoneToSpare()
 	status.Ready, status.Whole = true, len(status.LostRanges) == 0
 	for i := range status.Shards {
 		shard := &status.Shards[i]
@@ -103,6 +103,10 @@ func (s *service) describe(leading bool, members ...admin.ServiceMember) *admin.
 		shard.RecoversWithout, shard.Unsure, shard.KeptBy, shard.TooOld = e.RecoversWithout, e.Unsure, e.KeptBy, e.TooOld
 		shard.Lapsed = e.Lapsed
 		shard.Access, shard.Benched = planner.Status.Access(shard.ID), planner.Status.Benched(shard.ID)
+		if e.Available {
+			risk := planner.Status.StopRisk(shard.ID)
+			shard.StopRisk, shard.StopCloses = risk.Problem, risk.Closes
+		}
 		shard.Archive, shard.Backlog = planner.Status.Backlog(shard.ID)
 		shard.Unchecked = planner.Status.Unchecked(shard.ID)
 		shard.Crowded, shard.OneRack, shard.NeedsRack = e.Crowded, e.OneRack, e.NeedsRack

@@ -15,3 +15,4 @@ Area: commands and monitoring. State: fixed.
 **Test.** `TestAWaitExcusesNoNodeUnlessItIsToldTo`.
 
 **Later.** At such sizes it always timed out, so it now also ends after 30 s if each shard has been whole since it began ([why](../large-failover.md#the-commands)). A node that is benched from the start, as here, still holds it up.
+That passed a node which became slow after the wait began, and [was taken out again](wait-passes-unsafe-stop.md).

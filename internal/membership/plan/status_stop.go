@@ -1,0 +1,84 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/catena/internal/base/protocol/cluster"
+)
+
+// StopRisk is the worst that the stop of one more node would do to a shard. It is zero if any may stop.
+type StopRisk struct {
+	Problem string
+	// Closes is set if the shard would take no writes. Otherwise it would be down to one full copy.
+	Closes bool
+}
+
+// NoneToSpare says why any stop closes shards even while all is well, or is empty. No wait would end that.
+func (j *Status) NoneToSpare() string {
+	listed := 0
+	for _, n := range j.ring {
+		if j.listed(n.Node) == nil {
+			continue
+		}
+		if listed++; listed > j.settings.MinCopies {
+			break
+		}
+	}
+	switch {
+	case j.settings.Replicas == 1:
+		return "each shard has only one copy"
+	case listed <= j.settings.MinCopies:
+		return fmt.Sprintf("a chain needs %d nodes, and the cluster has no more", j.settings.MinCopies)
+	}
+	return ""
+}
+
+// StopRisk tries the stop of each member of a shard's chain.
+func (j *Status) StopRisk(id cluster.ShardID) (worst StopRisk) {
+	s := j.shards[id]
+	t := j.repairer.triage(s)
+	for _, n := range s.members {
+		d := j.chainWithout(s, &t, n)
+		switch full := countFull(d.members); {
+		case (full == 0 || d.length() == 0) && j.NoneToSpare() == "":
+			return StopRisk{fmt.Sprintf("a stop of %s would close it, since %s", n.Node, d.lack()), true}
+		case full < min(2, j.settings.Replicas-1):
+			worst.Problem = fmt.Sprintf("a stop of %s would leave it one full copy", n.Node)
+		}
+	}
+	return worst
+}
+
+// chainWithout returns the members that compose would keep if a node stopped, and as many newcomers as the chain needs to take writes.
+// Unlike compose it starts no check of a link.
+func (j *Status) chainWithout(s *shard, t *triage, stopped *node) *proposal {
+	d := &proposal{job: j.repairer, s: s, out: []*node{stopped}}
+	for i, m := range s.record.Config.Members {
+		if t.of[i] == sound && s.members[i] != stopped {
+			d.add(m.Peer, m.Role)
+		}
+	}
+	others := j.nodesOf(d.members)
+	for _, n := range j.ring {
+		if d.length() > 0 {
+			break
+		}
+		if !slices.Contains(s.members, n) && !j.narrowWith(n, others) && d.eligible(n, others) {
+			d.add(n.Peer, cluster.StandIn)
+			others = append(others, n)
+		}
+	}
+	return d
+}
+
+// lack says why the chain cannot take writes.
+func (d *proposal) lack() string {
+	switch {
+	case countFull(d.members) == 0:
+		return "no other full member is in contact with the service"
+	case d.narrow():
+		return "no node of a second rack is in contact and can join: bring one back, or add one"
+	}
+	return fmt.Sprintf("fewer than the %d nodes of min-copies are in contact and can join", d.job.settings.MinCopies)
+}
