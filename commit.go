@@ -58,6 +58,8 @@ func (c *Client) ResolveTxn(ctx context.Context, t *Txn) (Result, error) {
 	if t.takeEnds(); !t.undated {
 		resolve.began = t.began
 	}
+	// The resolve stops the call only at this beginning.
+	t.answered = true
 	return c.write(ctx, resolve, wire.KindResolve)
 }
 

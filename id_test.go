@@ -239,3 +239,45 @@ func TestATxnBeginsAgainUntilItIsAnsweredAndKeepsThatBeginning(t *testing.T) {
 		}
 	}
 }
+
+func TestAResolvedCallTakesNoOffer(t *testing.T) {
+	f := newFakeCluster(t, 1, 1)
+	c, txn := f.client(nil), put("p").WithID(NamedID("order").KeptFor(time.Hour))
+	p := beginCommit(t, c, txn)
+	f.nodes[0].next().answer(conflict)
+	p.expect(Conflict)
+	for _, call := range []func(context.Context, *Txn) (Result, error){c.ResolveTxn, c.Commit} {
+		p = begin(t, func(ctx context.Context) (Result, error) { return call(ctx, txn) })
+		f.nodes[0].next().send(wire.AppendBeginAt((&wire.Outcome{Status: wire.TooOld}).Append(nil), time.Now().UnixMilli()))
+		p.expect(TooOld)
+	}
+}
+
+func TestAnotherKeepMakesNoOtherID(t *testing.T) {
+	f := newFakeCluster(t, 1, 1)
+	c, txn := f.client(nil), put("p").WithID(NamedID("order").KeptFor(time.Hour))
+	p := beginCommit(t, c, txn)
+	f.nodes[0].next().answer(unknown)
+	f.nodes[0].next().answer(conflict)
+	p.expect(Unknown)
+	p = beginCommit(t, c, txn.WithID(NamedID("order").KeptFor(2*time.Hour)))
+	f.nodes[0].next().answer(conflict)
+	p.expect(Unknown)
+}
+
+func TestANewCallBeginsAnewAfterCommitAsync(t *testing.T) {
+	f := newFakeCluster(t, 1, 1)
+	c, txn := f.client(nil), put("p").WithID(NamedID("order").KeptFor(time.Hour))
+	var began [2]int64
+	for i := range began {
+		p := begin(t, func(ctx context.Context) (Result, error) { return asBlocking(c)(ctx, txn.AsNewCall()) })
+		a := f.nodes[0].next()
+		a.answer(applied)
+		p.expect(Applied)
+		began[i] = a.Began
+		time.Sleep(2 * time.Millisecond)
+	}
+	if began[0] == began[1] {
+		t.Errorf("both calls began at %d", began[0])
+	}
+}
