@@ -3,6 +3,7 @@ package index
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"sync"
 	"testing"
@@ -79,9 +80,14 @@ func TestTables(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer c.Close()
+	hasty, err := catena.NewClient(cluster.Address(), &catena.Options{Timeout: time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer hasty.Close()
 	for name, test := range map[string]func(house){
 		"follow their records": followRecords, "are checked and repaired": checkAndRepair, "fill while in use": fillInUse, "refuse bad input": refuseBadInput,
-		"pass records that do not fit": passUnfit,
+		"pass records that do not fit": passUnfit, "take wide records": takeWide, "pass a busy record": func(h house) { passBusy(h, hasty) },
 	} {
 		t.Run(name, func(t *testing.T) { test(house{t, c, name}) })
 	}
@@ -176,4 +182,63 @@ func passUnfit(h house) {
 		h.update(remove)
 	}
 	h.has(Faults{})(lots.Check(h.Context(), h.c, h.partition))
+}
+
+// wideTable has so many indexes, in each of which the record "wide" has all the terms that it may.
+func wideTable(indexes int) Table {
+	table := Table{Prefix: lots.Prefix, Indexes: maps.Clone(lots.Indexes)}
+	for i := range indexes {
+		table.Indexes[fmt.Sprint(i)] = func(key string, _ []byte) (terms []string) {
+			for n := 0; n < MaxTerms && key == "lot/wide"; n++ {
+				terms = append(terms, fmt.Sprint(n))
+			}
+			return terms
+		}
+	}
+	return table
+}
+
+func takeWide(h house) {
+	h.put(wideTable(1), "wide", "")
+	h.put(Table{Prefix: lots.Prefix}, "z", "axe")
+	h.has(Faults{Missing: 3*MaxTerms + 1})(wideTable(4).Repair(h.Context(), h.c, h.partition))
+	h.has(Faults{})(wideTable(4).Check(h.Context(), h.c, h.partition))
+
+	tooWide := wideTable(6)
+	_, repaired := tooWide.Repair(h.Context(), h.c, h.partition)
+	for _, err := range []error{repaired, h.try(func(run *catena.Run) error { return tooWide.Put(run, "lot/wide", nil) })} {
+		if err == nil || !strings.Contains(err.Error(), `"lot/wide"`) {
+			h.Errorf("the record gives %v", err)
+		}
+	}
+	h.update(func(run *catena.Run) error { return tooWide.Delete(run, "lot/wide") })
+	h.has(Faults{})(tooWide.Check(h.Context(), h.c, h.partition))
+}
+
+// The index's function changes the record whenever Repair has read it, so no update of it can win.
+func passBusy(h house, hasty *catena.Client) {
+	const others = 3 * updatesAtOnce
+	txn := catena.NewTxn(h.partition).Put("lot/!", []byte("busy"))
+	for i := range others {
+		txn.Put(fmt.Sprint("lot/", i), []byte("axe"))
+	}
+	if _, err := h.c.Commit(h.Context(), txn); err != nil {
+		h.Fatal(err)
+	}
+	table := Table{Prefix: lots.Prefix, Indexes: map[string]Terms{"word": func(key string, value []byte) []string {
+		if key == "lot/!" {
+			h.update(func(run *catena.Run) error { run.Put(key, value); return nil })
+		}
+		return []string{string(value)}
+	}}}
+	h.has(Faults{Missing: others + 1})(table.Check(h.Context(), h.c, h.partition))
+	// On a slow machine the time can run out in another way.
+	_, err := table.Repair(h.Context(), hasty, h.partition)
+	for errors.Is(err, catena.ErrRetryable) || errors.Is(err, catena.ErrUnknown) {
+		_, err = table.Repair(h.Context(), hasty, h.partition)
+	}
+	if !errors.Is(err, catena.ErrConflict) || !strings.Contains(err.Error(), `"lot/!"`) {
+		h.Errorf("the busy record gives %v", err)
+	}
+	h.has(Faults{Missing: 1})(table.Check(h.Context(), h.c, h.partition))
 }

@@ -19,6 +19,9 @@ type Terms func(key string, value []byte) []string
 // MaxTerms is how many terms a record may have in one index. Each entry that changes is one of the run's operations.
 const MaxTerms = 200
 
+// MaxEntries is how many terms a record may have in all indexes together. It leaves room to delete the record in one commit.
+const MaxEntries = 950
+
 // Table describes the records under a prefix, in any partition that has some. Only its methods may change them.
 type Table struct {
 	// Prefix starts the records' keys. The entries are under "index/", so it may not overlap that.
@@ -104,7 +107,10 @@ func (t Table) reindex(run *catena.Run, key string, entries []string) error {
 	if err != nil {
 		return err
 	}
-	before, _ := t.storedEntriesOf(key, old)
+	before, err := t.writtenEntriesOf(run, key, old)
+	if err != nil {
+		return err
+	}
 	for _, entry := range before {
 		if !slices.Contains(entries, entry) {
 			run.Delete(entry)
@@ -116,6 +122,29 @@ func (t Table) reindex(run *catena.Run, key string, entries []string) error {
 		}
 	}
 	return nil
+}
+
+// writtenEntriesOf returns the entries of a stored record. If later indexes have given it too many,
+// those were never written, and one entry of each index tells which.
+func (t Table) writtenEntriesOf(run *catena.Run, key string, v catena.Value) ([]string, error) {
+	entries, _ := t.storedEntriesOf(key, v)
+	if len(entries) <= MaxEntries {
+		return entries, nil
+	}
+	for index := range t.Indexes {
+		inIndex := func(entry string) bool { return strings.HasPrefix(entry, t.indexPrefix(index)) }
+		first := slices.IndexFunc(entries, inIndex)
+		if first < 0 {
+			continue
+		}
+		stored, err := run.Get(entries[first])
+		if err != nil {
+			return nil, err
+		} else if !stored.Exists() {
+			entries = slices.DeleteFunc(entries, inIndex)
+		}
+	}
+	return entries, nil
 }
 
 func (t Table) check(key string) error {
@@ -134,7 +163,7 @@ func (t Table) indexPrefix(index string) string {
 }
 
 // entriesOf returns their keys, sorted. Each holds the record's key.
-// It leaves out each index whose limits the record passes, and then returns an error too.
+// It leaves out each index whose limits the record passes, and then returns an error too. So it does if there are over MaxEntries.
 func (t Table) entriesOf(key string, value []byte) (entries []string, unfit error) {
 	for index, terms := range t.Indexes {
 		var own []string
@@ -150,6 +179,9 @@ func (t Table) entriesOf(key string, value []byte) (entries []string, unfit erro
 		default:
 			entries = append(entries, own...)
 		}
+	}
+	if len(entries) > MaxEntries {
+		unfit = invalid("the record %q has over %d terms in all indexes together", key, MaxEntries)
 	}
 	slices.Sort(entries)
 	return entries, unfit
