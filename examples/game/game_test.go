@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -91,7 +92,7 @@ func TestGame(t *testing.T) {
 	t.Cleanup(client.Close)
 	for name, test := range map[string]func(*testing.T, Game){
 		"wallet": testWallet, "items": testItems, "auction": testAuction, "leaderboard": testLeaderboard, "session": testSession,
-		"history": testHistory, "owners": testOwners,
+		"history": testHistory, "owners": testOwners, "consumers at the limits": testLimits,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -177,10 +178,15 @@ func testLeaderboard(t *testing.T, g Game) {
 	if !slices.Equal(top, []string{"p3", "p2", "p1", "p0"}) {
 		t.Errorf("the top is %v", top)
 	}
-	for _, want := range [][3]int{{121, 10, 1}, {81, 10, 3}, {0, 2, 3}} {
+	for _, want := range [][3]int{{math.MaxInt64, 10, 1}, {121, 10, 1}, {81, 10, 3}, {0, 2, 3}} {
 		if got, err := g.Rank(ctx, "board", int64(want[0]), want[1]); err != nil || got != want[2] {
 			t.Errorf("the score %d has the place %d (%v), want %d", want[0], got, err, want[2])
 		}
+	}
+
+	must(t, g.Score(ctx, "new", "beginner", 0))
+	if top, err := g.Top(ctx, "new", 1); len(top) != 1 {
+		t.Errorf("a first score of 0 is not on the board: %v", err)
 	}
 
 	// The names of these keys are more than one read can count.
@@ -272,5 +278,30 @@ func testOwners(t *testing.T, g Game) {
 	}
 	if holders, err := g.Count(ctx, "owners/lamp", catena.Prefix("")); err != nil || holders != 1 {
 		t.Errorf("%d candidates are left: %v", holders, err)
+	}
+}
+
+// The transaction has the longest names that the store takes, and as many changes as a part of a restore.
+func testLimits(t *testing.T, g Game) {
+	ctx, item := t.Context(), strings.Repeat("i", 500)
+	p := Player{strings.Repeat("r", catena.MaxKeySize), strings.Repeat("n", 510)}
+	rich := Player{p.Realm, strings.Repeat("n", catena.MaxKeySize-len(Player{}.Key("gold")))}
+	_, err := g.Commit(ctx, catena.NewTxn(p.Realm).Put(p.Key("items/"+item), nil))
+	must(t, err)
+	restored := &catena.Transaction{Partition: p.Realm, Version: 1}
+	add := func(key string, v catena.Value) {
+		restored.Changes = append(restored.Changes, catena.Change{Key: key, Value: v})
+	}
+	for i := range catena.MaxOperations {
+		add(Player{Name: fmt.Sprint(i)}.Key("gold"), catena.Value{Kind: catena.Counter})
+	}
+	add(rich.Key("gold"), catena.Value{Kind: catena.Counter, Counter: 7})
+	add(p.Key("items/"+item), catena.Value{Kind: catena.Bytes})
+	must(t, errors.Join(g.noteGold(ctx, restored), g.noteOwners(ctx, restored)))
+	if got, err := g.History(ctx, rich, 2); !slices.Equal(got, []string{"7"}) {
+		t.Errorf("the history is %v: %v", got, err)
+	}
+	if owner, err := g.Owner(ctx, item); owner != p {
+		t.Errorf("the owner is %v: %v", owner, err)
 	}
 }

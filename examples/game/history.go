@@ -3,6 +3,7 @@ package game
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -46,25 +47,26 @@ func (g Game) follow(ctx context.Context, name string, note func(context.Context
 	}
 }
 
-// noteGold may see a transaction twice. It then writes the same keys again.
+// noteGold may see a transaction twice. It then writes the same keys again. A part of a restore can have more than one commit takes.
 func (g Game) noteGold(ctx context.Context, t *catena.Transaction) error {
-	txn, changed := catena.NewTxn("history/"+t.Partition), false
-	for _, change := range t.Changes {
-		if change.Kind == catena.Counter && strings.HasSuffix(change.Key, "/gold") {
-			key := fmt.Sprintf("of/%s/%020d", change.Key, t.Version)
-			txn, changed = txn.PutFor(key, fmt.Append(nil, change.Counter), keptHistory), true
+	balances := slices.DeleteFunc(slices.Clone(t.Changes), func(change catena.Change) bool {
+		return change.Kind != catena.Counter || !strings.HasSuffix(change.Key, "/gold")
+	})
+	for some := range slices.Chunk(balances, catena.MaxOperations) {
+		txn := catena.NewTxn("history/" + short(t.Partition))
+		for _, change := range some {
+			txn.PutFor(fmt.Sprintf("of/%s/%020d", short(change.Key), t.Version), fmt.Append(nil, change.Counter), keptHistory)
+		}
+		if _, err := g.Commit(ctx, txn); err != nil {
+			return err
 		}
 	}
-	if !changed {
-		return nil
-	}
-	_, err := g.Commit(ctx, txn)
-	return err
+	return nil
 }
 
 // History returns a player's last balances, the newest first.
 func (g Game) History(ctx context.Context, p Player, count int) (balances []string, _ error) {
-	s, err := g.Read(ctx, catena.NewQuery("history/"+p.Realm).ScanReverse(catena.Prefix("of/"+p.Key("gold/")), count))
+	s, err := g.Read(ctx, catena.NewQuery("history/"+short(p.Realm)).ScanReverse(catena.Prefix("of/"+short(p.Key("gold"))+"/"), count))
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ func rankKey(score int64, name string) string { return fmt.Sprintf("rank/%019d/%
 func (g Game) Score(ctx context.Context, board, name string, score int64) error {
 	_, err := g.Update(ctx, board, func(run *catena.Run) error {
 		best, err := run.Get("best/" + name)
-		if err == nil && score > best.Counter {
+		if err == nil && (score > best.Counter || score == 0 && !best.Exists()) {
 			run.Delete(rankKey(best.Counter, name))
 			run.Put(rankKey(score, name), []byte(name))
 			run.SetCounter("best/"+name, score)
@@ -38,7 +38,7 @@ func (g Game) Top(ctx context.Context, board string, count int) (names []string,
 
 // Rank returns the place of a score, or most+1 if at least that many are better.
 func (g Game) Rank(ctx context.Context, board string, score int64, most int) (int, error) {
-	better := catena.Range{Start: rankKey(score+1, ""), End: catena.Prefix("rank/").End}
+	better := catena.Range{Start: catena.Prefix(rankKey(score, "")).End, End: catena.Prefix("rank/").End}
 	count, err := g.CountUpTo(ctx, board, better, most)
 	if err != nil {
 		return 0, err

@@ -19,17 +19,18 @@ func (g Game) KeepOwners(ctx context.Context) error { return g.follow(ctx, "owne
 // noteOwners keeps one key for each player who has an item. Only that player's realm changes it, so the order of realms does not matter.
 func (g Game) noteOwners(ctx context.Context, t *catena.Transaction) error {
 	for _, change := range t.Changes {
-		name, item, isItem := strings.Cut(strings.TrimPrefix(change.Key, "player/"), "/items/")
-		if !isItem || change.Prefix {
+		rest, isPlayers := strings.CutPrefix(change.Key, "player/")
+		name, item, isItem := strings.Cut(rest, "/items/")
+		if !isPlayers || !isItem || change.Prefix {
 			continue
 		}
 		// The ID keeps a write that was under way in a crash from landing after later ones.
 		holder := name + "/" + t.Partition
-		txn := catena.NewTxn("owners/" + item).WithID(catena.NamedID(fmt.Sprint(holder, "/", t.Version)).KeptFor(time.Hour))
+		txn := catena.NewTxn("owners/" + short(item)).WithID(catena.NamedID(fmt.Sprint(short(holder), "/", t.Version)).KeptFor(time.Hour))
 		if change.Exists() {
-			txn.Put(holder, nil)
+			txn.Put(short(holder), []byte(holder))
 		} else {
-			txn.Delete(holder)
+			txn.Delete(short(holder))
 		}
 		if _, err := g.Commit(ctx, txn); err != nil {
 			return err
@@ -40,12 +41,12 @@ func (g Game) noteOwners(ctx context.Context, t *catena.Transaction) error {
 
 // Owner asks the realm of each candidate, since the feed may be behind.
 func (g Game) Owner(ctx context.Context, item string) (Player, error) {
-	holders, err := g.ScanAll(ctx, "owners/"+item, catena.Prefix(""))
+	holders, err := g.ScanAll(ctx, "owners/"+short(item), catena.Prefix(""))
 	if err != nil {
 		return Player{}, err
 	}
 	for _, holder := range holders {
-		name, realm, _ := strings.Cut(holder.Key, "/")
+		name, realm, _ := strings.Cut(string(holder.Bytes), "/")
 		p := Player{realm, name}
 		if found, err := g.Get(ctx, realm, p.Key("items/"+item)); err != nil {
 			return Player{}, err
