@@ -14,10 +14,10 @@ internal sealed class Calls(Dispatcher dispatcher, TimeSpan timeout, Cancellatio
 
     public CancellationToken Cancellation => cancellation;
 
-    public async Task<Snapshot> ReadAsync(Writer call, string home)
+    public async Task<Snapshot> ReadAsync(Read read)
     {
-        var answer = await dispatcher.SendAsync(new(call, Deadline), cancellation);
-        return Snapshot.Decode(answer.Message(3) ?? throw new RetryableException("the node's reply is not that of a read", Reason.None), home);
+        var answer = await dispatcher.SendAsync(new(read.Call, Deadline), cancellation);
+        return read.SnapshotOf(answer.Message(3) ?? throw new RetryableException("the node's reply is not that of a read", Reason.None));
     }
 
     /// <summary>Makes a resolve that is a part of no other call.</summary>

@@ -49,8 +49,8 @@ public sealed class Client : IDisposable
     /// <summary>Answers gets and scans from one linearizable snapshot.</summary>
     public Task<Snapshot> ReadAsync(Query query, CancellationToken cancellation = default)
     {
-        var call = Input.Given("query", query).Call();
-        return OnPool(calls => calls.ReadAsync(call, query.Home), cancellation);
+        var read = Input.Given("query", query).Fixed();
+        return OnPool(calls => calls.ReadAsync(read), cancellation);
     }
 
     /// <summary>Reads one key. A missing key is no error.</summary>
@@ -88,7 +88,7 @@ public sealed class Client : IDisposable
 
     /// <summary>
     /// An update that any process can repeat. If the ID has an outcome, it ends with that, whatever the function does now.
-    /// Otherwise an exception from the function cancels the ID, for as long as that is kept.
+    /// Otherwise an exception from the function cancels the ID, for as long as that is kept. An <see cref="InvalidException"/> leaves it free.
     /// </summary>
     public Task<Result> UpdateAsync(string partition, RequestId id, Func<Run, Task> function, CancellationToken cancellation = default) =>
         Loop(partition, Input.Given("request ID", id), shared: true, function, cancellation);
@@ -96,20 +96,41 @@ public sealed class Client : IDisposable
     /// <summary>
     /// Yields the change feed, with a batch about once a second while it is quiet.
     /// It goes on through failures, and is retryable only if its tries fail for the timeout, or the client is disposed.
+    /// A feed from now opens at once, and the client's later calls wait for that.
     /// </summary>
-    public async IAsyncEnumerable<Batch> ChangesAsync(FeedStart start, Feed? feed = null, [EnumeratorCancellation] CancellationToken cancellation = default)
+    public IAsyncEnumerable<Batch> ChangesAsync(FeedStart start, Feed? feed = null, CancellationToken cancellation = default)
     {
-        using var follower = new Follower(Nodes, Input.Given("start", start), (feed ?? new()).Encode(), patience, closing.Token);
+        var filter = (feed ?? new()).Encode();
+        var opening = Input.Given("start", start) != FeedStart.Now ? null : dispatcher.Openings.OpenAsync(async () =>
+        {
+            // It keeps no connection, since the feed may never be iterated.
+            using var follower = new Follower(Nodes, start, filter, patience, closing.Token);
+            return await NextAsync(follower, cancellation).ConfigureAwait(false);
+        });
+        return FollowAsync(start, filter, opening, cancellation);
+    }
+
+    /// <summary>Ends the calls in progress and their connections. A write that was sent is unknown.</summary>
+    public void Dispose() => closing.Cancel();
+
+    private async IAsyncEnumerable<Batch> FollowAsync(FeedStart start, Writer filter, Task<Batch>? opening, [EnumeratorCancellation] CancellationToken cancellation)
+    {
+        if (opening is not null)
+        {
+            var first = await opening.WaitAsync(cancellation).ConfigureAwait(false);
+            if (first.Transactions.Count > 0) yield return first with { CaughtUp = false };
+            start = FeedStart.Cursor(first.Cursor);
+        }
+        using var follower = new Follower(Nodes, start, filter, patience, closing.Token);
         for (var caughtUp = false; ;)
         {
-            var page = await OnPool(calls => follower.NextAsync(calls.Deadline, cancellation), cancellation).ConfigureAwait(false);
+            var page = await NextAsync(follower, cancellation).ConfigureAwait(false);
             // To a caller that has caught up, an empty batch says that nothing is new.
             if (page.Transactions.Count > 0 || page.CaughtUp || !caughtUp) yield return page with { CaughtUp = caughtUp |= page.CaughtUp };
         }
     }
 
-    /// <summary>Ends the calls in progress and their connections. A write that was sent is unknown.</summary>
-    public void Dispose() => closing.Cancel();
+    private Task<Batch> NextAsync(Follower follower, CancellationToken cancellation) => OnPool(calls => follower.NextAsync(calls.Deadline, cancellation), cancellation);
 
     /// <summary>Keeps the call's work off the caller's context, which may be a game's main thread.</summary>
     private Task<T> OnPool<T>(Func<Calls, Task<T>> call, CancellationToken cancellation) => Make(calls => Task.Run(() => call(calls)), cancellation);

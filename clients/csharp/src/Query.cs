@@ -69,10 +69,9 @@ public sealed class Query
         return this;
     }
 
-    /// <summary>Returns the schema's Call.</summary>
-    internal Writer Call()
+    internal Read Fixed()
     {
-        var read = new Writer().Text(1, home).Flag(6, true).Flag(8, whole.Paged);
+        var read = new Writer().Text(1, home).Flag(6, true);
         // The node answers each list of keys in turn, so they keep their order only in one.
         var allHome = whole.Gets.TrueForAll(get => get.Partition == home);
         foreach (var (partition, key) in whole.Gets)
@@ -81,13 +80,14 @@ public sealed class Query
         }
         foreach (var scan in whole.Scans) read.Message(4, scan);
         foreach (var guard in whole.Guards) read.Message(5, guard.Encode(home));
-        return new Writer().Message(2, read);
+        return new(new Writer().Message(2, read), home, whole.Paged ? [] : [.. whole.Ranges]);
     }
 
     private Query Add(Scan scan, bool count)
     {
         whole.Scans.Add(new Writer().Data(2, Input.Given("scan", scan).Prefix.Span).Data(4, scan.Start.Span).Data(6, scan.End.Span)
             .Number(7, scan.Limit).Flag(8, scan.Reverse).Flag(9, count).Text(10, here == home ? null : here));
+        whole.Ranges.Add(scan);
         return this;
     }
 
@@ -95,7 +95,25 @@ public sealed class Query
     {
         public List<(string Partition, Bytes Key)> Gets { get; } = [];
         public List<Writer> Scans { get; } = [];
+        public List<Scan> Ranges { get; } = [];
         public List<Op> Guards { get; } = [];
         public bool Paged { get; set; }
+    }
+}
+
+/// <summary>A query as it was when its call was made: the schema's Call, and the scans whose pages must be whole.</summary>
+internal sealed record Read(Writer Call, string Home, Scan[] Whole)
+{
+    /// <summary>The client checks the pages itself, since not every release of a node does.</summary>
+    public Snapshot SnapshotOf(Fields reply)
+    {
+        var snapshot = Snapshot.Decode(reply, Home);
+        foreach (var (i, page) in Enumerable.Range(0, Whole.Length).Zip(snapshot.Pages))
+        {
+            if (page.Next is null || Whole[i].IsFilledBy(page.Count)) continue;
+            throw Input.Invalid($"scan {i} is cut short after {page.Count} keys, since one read can cover no more; " +
+                "use the client's ScanAsync, BrowseAsync or CountAsync, or make the query Paged and go on from each page's Next");
+        }
+        return snapshot;
     }
 }

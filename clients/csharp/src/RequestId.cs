@@ -16,7 +16,10 @@ public sealed partial record RequestId
 
     internal long? KeepMs { get; }
 
-    public static implicit operator RequestId(string name) => Named(name);
+    /// <summary>A UUID of version 7 is invalid here. It may be the text of either kind, and the wrong one would be another ID.</summary>
+    public static implicit operator RequestId(string name) => Uuid7().IsMatch(Input.Given("request ID", name))
+        ? throw Input.Invalid($"the text {name} may be a stored request ID, so say which: RequestId.Expiring(text) or RequestId.Named(text)")
+        : Named(name);
 
     /// <summary>An ID of your choice. The cluster remembers it for good, or for <paramref name="keep"/> after its outcome.</summary>
     public static RequestId Named(string name, TimeSpan? keep = null) => Input.Utf8("request ID", Input.Name("request ID", name)).Length <= MaxName

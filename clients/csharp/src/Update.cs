@@ -70,6 +70,8 @@ internal sealed class Update(Calls calls, string home, RequestId id, bool shared
         {
             // Nor has a function decided that its caller has cancelled.
             if (calls.Cancellation.IsCancellationRequested && thrown.SourceException is OperationCanceledException) return (await FailAsync(Dispatcher.Cancelled()), null);
+            // Nor is a bad argument a decision.
+            if (thrown.SourceException is InvalidException mistake) return (await FailAsync(mistake), null);
             if (mayHaveOutcome) return (await SettleAsync(thrown.SourceException), null);
             thrown.Throw();
         }

@@ -122,7 +122,7 @@ internal sealed class View(Calls calls, string home)
         // The run's home should be the busiest partition. But a run that reads only one guest would hold its keys for nothing.
         var query = new Query(Guards.Exists(guard => guard.Partition == home) ? home : partition).Guard(Guards).Paged();
         ask(query.In(partition));
-        var snapshot = await calls.ReadAsync(query.Call(), query.Home);
+        var snapshot = await calls.ReadAsync(query.Fixed());
         if (query.Home == home) Version = snapshot.Version;
         return snapshot;
     }

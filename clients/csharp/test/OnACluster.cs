@@ -112,6 +112,15 @@ internal sealed class OnACluster(string address)
         await Throws<InvalidException>(client.ChangesAsync(FeedStart.Cursor("nonsense")).ToList(), "cursor");
     }
 
+    public async Task AFeedFromNowHasWhatCommitsBeforeItsFirstStep()
+    {
+        var p = NewPartition();
+        await using var feed = client.ChangesAsync(FeedStart.Now, new() { Partition = p }).GetAsyncEnumerator();
+        var version = (await client.CommitAsync(new Txn(p).Add("gold", 1))).Version;
+        await feed.MoveNextAsync();
+        Same(feed.Current.Transactions.Select(txn => txn.Version), [version]);
+    }
+
     private async Task<Transaction> Find(FeedStart start, Feed feed)
     {
         await using var batches = client.ChangesAsync(start, feed).GetAsyncEnumerator();

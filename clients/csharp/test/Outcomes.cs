@@ -69,6 +69,44 @@ internal sealed class Outcomes
         }
     }
 
+    public async Task ACommitHasTheIdOfTheMomentAtWhichItWasMadeAndAnotherKeepMakesNoOther()
+    {
+        var (node, txn) = (new Fake(Applied, Applied, Lost, Frozen), Trade());
+        using var client = node.Client();
+        await Task.WhenAll(client.CommitAsync(txn.WithId("a")), client.CommitAsync(txn.WithId("b")));
+        Same(node.Commits.Select(commit => commit.Text(2)).Order(), ["a", "b"]);
+        foreach (var hours in new[] { 1, 2 }) await Throws<UnknownException>(client.CommitAsync(txn.WithId(RequestId.Named("c", TimeSpan.FromHours(hours)))));
+    }
+
+    public async Task AnInvalidUpdateLeavesItsIdFree()
+    {
+        var node = new Fake(Conflict);
+        using var client = node.Client();
+        await Throws<InvalidException>(client.UpdateAsync("p", "order", run => Task.FromResult(run.Spend("gold", -5))));
+        Equal(node.Calls.TrueForAll(one => one.Call.Message(1)?.Messages(4).Any() == false), true);
+    }
+
+    public async Task APageThatANodeHasCutShortIsInvalid()
+    {
+        var page = new Writer().Message(1, new Writer().Text(1, "a")).Text(2, "b").Message(4, new Writer());
+        var node = new Fake(new Writer().Message(3, new Writer().Message(7, page)));
+        using var client = node.Client();
+        foreach (var limit in new[] { 0, 2 }) await Throws<InvalidException>(client.ReadAsync(new Query("p").Scan(new() { Limit = limit })), "cut short");
+        await client.ReadAsync(new Query("p").Scan(new() { Limit = 1 }));
+        await client.ReadAsync(new Query("p").Scan(new()).Paged());
+        // A node of 0.7.0 refuses the field.
+        Equal(node.Calls.Exists(one => one.Call.Message(2)!.Flag(8)), false);
+    }
+
+    public async Task AFeedThatOpensAfterALaterCallHasStoppedWaitingIsRetryable()
+    {
+        var (openings, page) = (new Openings(), new TaskCompletionSource<Batch>());
+        var opening = openings.OpenAsync(() => page.Task);
+        await openings.WaitAsync(Clock.Now, default);
+        page.SetResult(new([], "cursor", true));
+        await Throws<RetryableException>(opening);
+    }
+
     public async Task ACancelledWriteIsUnknownOnceItIsSent()
     {
         var (node, txn) = (new Fake(Silence, Silence, Silence, Frozen), Trade());
@@ -165,6 +203,8 @@ internal sealed class Outcomes
             ("request ID is empty", () => txn.WithId("")),
             ("over the limit of 128", () => txn.WithId(new string('é', 65))),
             ("version 7", () => RequestId.Expiring("8c0f6b1e-3f5a-4c1d-9b7e-2a6d4e8f0c13")),
+            ("say which", () => txn.WithId(txn.Id.ToString())),
+            ("say which", () => client.ResolveAsync("p", txn.Id.Text.ToUpperInvariant())),
             ("condition is null", () => txn.Require(Condition.Exists("k"), null!)),
             ("limit is negative", () => new Scan { Limit = -1 }),
             ("not HOST:PORT", () => node.Client("http://db1:7400")),

@@ -161,6 +161,17 @@ class Calls(unittest.TestCase):
         with self.assertRaisesRegex(catena.Invalid, "cursor"):
             next(self.client.changes(catena.Cursor("nonsense")))
 
+    @in_loop
+    async def test_a_feed_from_now_has_what_commits_before_its_first_step(self) -> None:
+        p = new_partition()
+        async with catena.AsyncClient(self.address, timeout=LONG) as client:
+            await client.get(p, "gold")
+            blocking, feed = self.client.changes("now", Feed(partition=p)), client.changes("now", Feed(partition=p))
+            version = (await client.commit(Txn(p).add("gold", 1))).version
+            for batch in (next(blocking), await anext(feed)):
+                self.assertEqual([txn.version for txn in batch.transactions], [version])
+            await feed.aclose()
+
 
 class Tls(unittest.TestCase):
     def test_a_certificate_reaches_only_its_partitions_and_only_its_cluster(self) -> None:

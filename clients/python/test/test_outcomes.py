@@ -2,24 +2,38 @@
 
 import asyncio
 import math
+import pickle
+import random
+import threading
+import time
 import unittest
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from copy import deepcopy
 from datetime import datetime
 from typing import Any
+from unittest import mock
 
 from rig import APPLIED, BREAK, LONG, SILENCE, failure, fake, in_loop, until
 
 import catena
 from catena import Conflict, Invalid, NamedId, Refused, Retryable, TooOld, Txn, Unknown, WrongCluster
+from catena._net.openings import Openings
 from catena.v1 import catena_pb2 as pb
 
 LOST, BUSY, FROZEN = failure("UNKNOWN", "DEADLINE"), failure("RETRYABLE", "OVERLOADED"), failure("RETRYABLE", "FROZEN")
 CANCELLED = failure("REFUSED", "CANCELLED")
+EMPTY = pb.Answer(snapshot=pb.ReadResponse())
 
 
 def trade() -> Txn:
     return Txn("p").with_id("order").spend("gold", 1)
+
+
+def pickled(txn: Txn) -> Txn:
+    copy: Txn = pickle.loads(pickle.dumps(txn))
+    return copy
 
 
 class Outcomes(unittest.TestCase):
@@ -75,6 +89,69 @@ class Outcomes(unittest.TestCase):
             await client.commit(txn := trade())
             with self.assertRaises(TooOld):
                 await client.commit(txn)
+
+    @in_loop
+    async def test_a_call_is_fixed_when_it_is_made(self) -> None:
+        async with fake(APPLIED, APPLIED, EMPTY) as node, node.client() as client:
+            txn, keys = trade(), ["gold"]
+            commits, read = [client.commit(txn.with_id(order)) for order in "ab"], client.read("p", get=keys)
+            txn.add("late", 1)
+            keys.append("late")
+            await asyncio.gather(*commits)
+            await read
+            self.assertEqual([(call.commit.id, len(call.commit.ops)) for call in node.calls[:2]], [("a", 1), ("b", 1)])
+            self.assertEqual(node.calls[2].read.get_raw, [b"gold"])
+
+    @in_loop
+    async def test_another_keep_and_a_copy_keep_the_doubt(self) -> None:
+        async with fake(LOST, FROZEN) as node, node.client() as client:
+            txn = trade()
+            for id in (NamedId("order"), NamedId("order", keep=LONG)):
+                with self.assertRaises(Unknown):
+                    await client.commit(txn.with_id(id))
+            with self.assertRaises(Unknown):
+                await client.commit(pickled(txn))
+
+    @in_loop
+    async def test_the_copies_of_a_txn_whose_id_ends_keep_one_beginning(self) -> None:
+        async with fake(failure("TOO_OLD", offer=1000)) as node, node.client() as client:
+            txn = trade().with_id(NamedId("order", keep=LONG))
+            for same in (pickled(txn), pickled(txn), txn):
+                await asyncio.sleep(0.002)
+                with self.assertRaises(TooOld):
+                    await client.commit(same)
+            self.assertEqual(len({call.commit.began_at_ms for call in node.calls}), 1)
+
+    @in_loop
+    async def test_an_invalid_update_leaves_its_id_free(self) -> None:
+        def lazy(run: catena.AsyncRun) -> Iterator[object]:
+            yield run.add("gold", 1)
+
+        async with fake(failure("CONFLICT")) as node, node.client() as client:
+            for function in (lambda run: run.spend("gold", -5), lazy):
+                with self.assertRaises(Invalid):
+                    await client.update_with_id("p", "order", function)
+            self.assertTrue(all(call.HasField("commit") and not call.commit.ops for call in node.calls))
+
+    @in_loop
+    async def test_a_page_that_a_node_has_cut_short_is_invalid(self) -> None:
+        short = pb.Answer(snapshot=pb.ReadResponse(pages=[pb.Page(items=[pb.Item(key="a")], next="b")]))
+        async with fake(short) as node, node.client() as client:
+            for scan in (catena.Scan(), catena.Scan(limit=2)):
+                with self.assertRaisesRegex(Invalid, "cut short"):
+                    await client.read("p", scan=[scan])
+            await client.read("p", scan=[catena.Scan(limit=1)])
+            await client.read("p", scan=[catena.Scan()], paged=True)
+            # A node of 0.7.0 refuses the field.
+            self.assertFalse(any(call.read.paged for call in node.calls))
+
+    @in_loop
+    async def test_a_feed_that_opens_after_a_later_call_has_stopped_waiting_is_retryable(self) -> None:
+        openings, page = Openings(), asyncio.Future[pb.ChangesResponse]()
+        opening = openings.start(lambda: page)
+        await openings.wait(time.monotonic())
+        page.set_result(pb.ChangesResponse())
+        self.assertIsInstance(await opening, Retryable)
 
     @in_loop
     async def test_a_cancelled_commit_stays_in_doubt(self) -> None:
@@ -144,6 +221,32 @@ class Outcomes(unittest.TestCase):
             async with catena.AsyncClient(both, cluster_id="ours", timeout=LONG) as client:
                 await client.commit(trade())
             self.assertEqual(theirs.calls, [])
+
+
+class OneId(unittest.TestCase):
+    def test_threads_agree_on_it(self) -> None:
+        txn, both = Txn("p"), threading.Barrier(2)
+
+        def draw(size: int) -> bytes:
+            both.wait(LONG)
+            return random.randbytes(size)
+
+        with mock.patch("os.urandom", draw), ThreadPoolExecutor(2) as threads:
+            self.assertEqual(len(set(threads.map(lambda _: txn.id, range(2)))), 1)
+
+    def test_a_copy_has_it_or_is_invalid(self) -> None:
+        txn = Txn("p").add("gold", 1)
+        self.assertRaisesRegex(Invalid, "no ID yet", deepcopy, txn)
+        with mock.patch("os.getpid", lambda: 0), self.assertRaisesRegex(Invalid, "after a fork"):
+            pickled(txn)
+        self.assertEqual({pickled(txn).id, pickled(txn.in_partition("guest")).id, deepcopy(txn).id}, {txn.id})
+
+    def test_its_text_is_no_name(self) -> None:
+        id = catena.ExpiringId()
+        for text in (id.uuid, id.uuid.upper(), str(id), str(NamedId("order"))):
+            with self.subTest(text), self.assertRaisesRegex(Invalid, "say which"):
+                Txn("p").with_id(text)
+        self.assertEqual(Txn("p").with_id(NamedId(id.uuid)).id, NamedId(id.uuid))
 
 
 class BadInput(unittest.TestCase):

@@ -139,21 +139,34 @@ export class Client {
   /**
    * Yields the change feed, with a batch about once a second while it is quiet, until the signal or `close` ends it.
    * It goes on through failures, and is `RETRYABLE` only if it gets nothing for the timeout.
+   * A feed from now opens at once, and the client's later calls wait for that.
    */
-  async *changes(from: Start, options: FeedOptions & CallOptions = {}): AsyncGenerator<Batch, void, undefined> {
-    checkOptions("a feed", options, feedOptions, callOptions);
-    const signal = AbortSignal.any([this.#closed.signal, ...(options.signal ? [options.signal] : [])]);
-    const timeoutMs = checkTimeout(options.timeoutMs ?? this.#timeoutMs);
-    let caughtUp = false;
-    for await (const response of follow(this.#directory, requestFor(from, options), timeoutMs, signal)) {
-      yield batchOf(response, (caughtUp ||= response.caughtUp));
-    }
+  changes(from: Start, options: FeedOptions & CallOptions = {}): AsyncGenerator<Batch, void, undefined> {
+    if (from !== "now") return this.#batches(from, options);
+    const opening = this.#dispatcher.openings.open(async () => {
+      // The first response has only the start. No connection is kept, since the feed may never be iterated.
+      for await (const { cursor } of this.#batches(from, options)) return { cursor };
+      return from;
+    });
+    // Its failure is told at the feed's first step.
+    opening.catch(() => undefined);
+    return this.#batches(opening, options);
   }
 
   /** Ends the connections and the calls in progress. */
   close(): void {
     this.#closed.abort();
     this.#dispatcher.close();
+  }
+
+  async *#batches(from: Start | Promise<Start>, options: FeedOptions & CallOptions): AsyncGenerator<Batch, void, undefined> {
+    checkOptions("a feed", options, feedOptions, callOptions);
+    const signal = AbortSignal.any([this.#closed.signal, ...(options.signal ? [options.signal] : [])]);
+    const timeoutMs = checkTimeout(options.timeoutMs ?? this.#timeoutMs);
+    let caughtUp = false;
+    for await (const response of follow(this.#directory, requestFor(await from, options), timeoutMs, signal)) {
+      yield batchOf(response, (caughtUp ||= response.caughtUp));
+    }
   }
 
   #calls(options: CallOptions = {}): Calls {

@@ -1,4 +1,5 @@
 import { randomUUID } from "node:crypto";
+import { isDeepStrictEqual } from "node:util";
 import { checkOptions } from "./input.js";
 
 /** Makes a write take effect once, however often and from wherever it is sent. It is unique within a partition, and can be stored as JSON. */
@@ -8,6 +9,11 @@ export type RequestId = { readonly name: string; readonly keepMs?: number } | { 
 export function namedId(name: string, options: { keepMs?: number } = {}): RequestId {
   const { keepMs } = checkOptions("a named ID", options, ["keepMs"]);
   return keepMs === undefined ? { name } : { name, keepMs };
+}
+
+/** Whether the cluster takes them for one ID. Another keep makes no other. */
+export function isSame(one: RequestId, other: RequestId): boolean {
+  return isDeepStrictEqual({ ...one, keepMs: 0 }, { ...other, keepMs: 0 });
 }
 
 /** For how long a call with this ID may go on. */

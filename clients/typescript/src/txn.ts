@@ -1,6 +1,5 @@
-import { isDeepStrictEqual } from "node:util";
 import type { Condition, Placed } from "./condition.js";
-import { Attempts, newExpiringId, type RequestId } from "./id.js";
+import { Attempts, isSame, newExpiringId, type RequestId } from "./id.js";
 import { copyOf, copyOfOptions, type Amount, type Bytes } from "./input.js";
 import type { Value } from "./query.js";
 
@@ -157,7 +156,7 @@ export class Txn extends Operations {
 
   withId(id: RequestId): this {
     const whole = this.#whole;
-    if (!whole.given || !isDeepStrictEqual(whole.given.id, id)) whole.given = { id };
+    whole.given = whole.given && isSame(whole.given.id, id) ? { ...whole.given, id } : { id };
     return this;
   }
 

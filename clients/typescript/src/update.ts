@@ -1,8 +1,9 @@
 import { setTimeout as sleep } from "node:timers/promises";
+import { types } from "node:util";
 import type { Calls } from "./calls.js";
 import { absent, exists, type Condition } from "./condition.js";
 import { requestId } from "./encode.js";
-import { asValue, CatenaError, isRecorded, lastAnswer, WrongClusterError } from "./error.js";
+import { asValue, CatenaError, invalid, isRecorded, lastAnswer, WrongClusterError } from "./error.js";
 import { Attempts, type RequestId } from "./id.js";
 import { OpenRun, RunPart, type Run } from "./run.js";
 import type { Operation, Result } from "./txn.js";
@@ -74,7 +75,8 @@ export class Update {
     const run = new OpenRun(view);
     let thrown: { error: unknown } | undefined;
     try {
-      await fn(new RunPart(run, this.#partition));
+      if (types.isGeneratorObject(await fn(new RunPart(run, this.#partition))))
+        throw (run.failure ??= invalid("the update's function has returned a generator, whose code would never run"));
     } catch (error) {
       thrown = { error };
     }

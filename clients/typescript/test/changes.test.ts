@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Client, namedId, Txn, WrongClusterError, type Batch, type FeedOptions, type Start } from "../src/index.js";
+import { Openings } from "../src/net/openings.js";
 import { catena, Cluster, execute } from "./cluster.js";
 import { fakeNode } from "./fake.js";
 
@@ -10,6 +12,15 @@ test("no feed is read while the addresses name two clusters", async (t) => {
   const client = new Client(`${theirs.address},${ours.address}`);
   t.after(() => client.close());
   await assert.rejects(client.changes("now").next(), WrongClusterError);
+});
+
+test("a feed that opens after a later call has stopped waiting is retryable", async () => {
+  const [openings, node] = [new Openings(), new EventEmitter()];
+  const opening = openings.open(() => once(node, "opened"));
+  // The wait does not keep the process alive.
+  await Promise.all([openings.wait(performance.now()), setTimeout(10)]);
+  node.emit("opened");
+  await assert.rejects(opening, { outcome: "RETRYABLE" });
 });
 
 test("a quiet consumer goes on after a GOAWAY", async (t) => {
@@ -87,6 +98,17 @@ test("the change feed", async (t) => {
       await assert.rejects(read(from as Start), { outcome: "INVALID" });
     for (const options of [{ partition: undefined }, { share: { index: 2, of: 2 } }, { share: { index: 0.5, of: 2 } }])
       await assert.rejects(read("now", options as FeedOptions), { outcome: "INVALID" });
+  });
+
+  await t.test("from now has what the client commits before the first step", async () => {
+    const feed = client.changes("now", { partition: "subscribed" });
+    const { version } = await client.commit(new Txn("subscribed").add("gold", 1));
+    const versions = [];
+    for await (const { transactions, caughtUp } of feed) {
+      versions.push(...transactions.map((txn) => txn.version));
+      if (caughtUp) break;
+    }
+    assert.deepEqual(versions, [version]);
   });
 
   await t.test("gives no empty batch that lacks an earlier commit", async () => {

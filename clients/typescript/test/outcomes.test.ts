@@ -43,6 +43,29 @@ for (const [name, [replies, want]] of Object.entries(commits)) {
   });
 }
 
+test("a commit has the ID of the moment at which it was made, and another keep makes no other", async (t) => {
+  const { address, calls } = await fakeNode(t, [applied, applied, "hang up", frozen]);
+  const [client, txn] = [new Client(address, { timeoutMs: 60_000 }), reward()];
+  await Promise.all(["a", "b"].map((name) => client.commit(txn.withId(namedId(name)))));
+  assert.deepEqual(
+    calls.map(({ request }) => request.case === "commit" && request.value.requestId.value),
+    ["a", "b"],
+  );
+  for (const keepMs of [60_000, 70_000])
+    assert.equal(await ending(client.commit(txn.withId(namedId("c", { keepMs })))), "UNKNOWN");
+});
+
+test("an invalid update leaves its ID free", async (t) => {
+  const { address, calls } = await fakeNode(t, [conflict]);
+  const client = new Client(address, { timeoutMs: 60_000 });
+  function* lazy(run: Run) {
+    yield run.add("gold", 1);
+  }
+  for (const fn of [(run: Run) => run.spend("gold", 0.5), lazy])
+    assert.equal(await ending(client.updateWithId("p", namedId("order"), fn)), "INVALID");
+  assert.ok(calls.every(({ request }) => request.case === "commit" && request.value.ops.length === 0));
+});
+
 test("every attempt and run of a call says when the call began", async (t) => {
   const { address, calls } = await fakeNode(t, ["hang up", conflict, applied]);
   const run = async (run: Run) => {

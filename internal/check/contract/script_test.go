@@ -121,6 +121,7 @@ func scripts() map[string][]step {
 			{"commit", expiring + `,"ops":[{"key":"n","add":10}]}`, `{"counters":["15"],"replay":true}`},
 			{"commit", expiring + `,"ops":[{"key":"n","add":11}]}`, `{"outcome":"INVALID","reason":"ID_REUSED"}`},
 			{"resolve", expiring + `}`, `{"outcome":"APPLIED","counters":["15"],"replay":true}`},
+			{"resolve", strings.Replace(expiring, "expiring_id", "id", 1) + `,"peek":true}`, `{"outcome":"UNKNOWN","reason":"NO_OUTCOME"}`},
 			{"commit", order, `{"outcome":"REFUSED","reason":"BELOW_FLOOR","op":0,"replay":true}`},
 			{"commit", `{"id":"o"}`, `{"outcome":"INVALID","reason":"ID_REUSED"}`},
 			{"resolve", `{"id":"o"}`, `{"outcome":"REFUSED","reason":"BELOW_FLOOR"}`},

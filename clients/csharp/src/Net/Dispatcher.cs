@@ -33,6 +33,8 @@ internal sealed class Dispatcher(Nodes nodes, TimeSpan patience, CancellationTok
     private int fruitless;
     private long held;
 
+    public Openings Openings { get; } = new();
+
     public static RetryableException Cancelled() => new("the call was cancelled", Reason.Deadline);
 
     public static RetryableException Closed() => new("the client is disposed", Reason.Deadline);
@@ -78,6 +80,7 @@ internal sealed class Dispatcher(Nodes nodes, TimeSpan patience, CancellationTok
     {
         using var stop = CancellationTokenSource.CreateLinkedTokenSource(cancellation, closing);
         stop.CancelAfter(Clock.Max(request.Deadline + LastWord - Clock.Now, TimeSpan.Zero));
+        await Openings.WaitAsync(request.Deadline, stop.Token);
         var (allowed, failures, firstFailedAt, lastFailure) = (patience, 0, default(TimeSpan?), "no node has answered");
         while (!stop.IsCancellationRequested && request.Deadline - Clock.Now >= TimeSpan.FromMilliseconds(1))
         {

@@ -117,6 +117,8 @@ internal sealed class Link
                 Content = body,
                 Version = HttpVersion.Version20,
                 VersionPolicy = HttpVersionPolicy.RequestVersionExact,
+                // The node may cut any page short, since Read checks them. Unlike the field of that name, every release takes this.
+                Headers = { { "Catena-Paged", "true" } },
             };
             using var response = await contact.Http.SendAsync(request, HttpCompletionOption.ResponseHeadersRead, over.Token);
             var stream = await response.EnsureSuccessStatusCode().Content.ReadAsStreamAsync(over.Token);

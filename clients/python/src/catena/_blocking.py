@@ -9,7 +9,7 @@ from concurrent.futures import Future
 from queue import SimpleQueue
 from typing import Self, TypeVar
 
-from ._changes import Batch, Feed, Start
+from ._changes import Batch, Feed, Start, encode_feed
 from ._client import WHOLE_FEED, AsyncClient, check_function
 from ._conditions import Condition
 from ._errors import invalid
@@ -19,6 +19,7 @@ from ._net.dialer import Tls
 from ._query import Item, Place, Scan, Snapshot
 from ._run import EVERYTHING, AsyncRun
 from ._txn import Operations, Result, Txn
+from ._update import check_ran
 from .v1 import catena_pb2 as pb
 
 T = TypeVar("T")
@@ -97,7 +98,7 @@ def _update(
     try:
         for run, ended in iter(runs.get, None):
             try:
-                if inspect.isawaitable(function(Run(run))):
+                if inspect.isawaitable(check_ran(function(Run(run)))):
                     raise invalid("an async function needs an AsyncClient")
             except Exception as error:
                 ended.set_result(error)
@@ -145,8 +146,6 @@ class Client:
         paged: bool = False,
         timeout: Duration | None = None,
     ) -> Snapshot:
-        # The caller's generators must run in the caller's thread.
-        get, scan, guards = to_list("keys", get), to_list("scans", scan), to_list("guards", guards)
         return _wait(self._client.read(partition, get=get, scan=scan, guards=guards, paged=paged, timeout=timeout))
 
     def get(self, partition: str, key: Bytes, *, timeout: Duration | None = None) -> Item:
@@ -171,7 +170,10 @@ class Client:
         return _update(lambda each: self._client.update_with_id(partition, id, each, timeout=timeout), function)
 
     def changes(self, start: Start, feed: Feed = WHOLE_FEED, *, timeout: Duration | None = None) -> Generator[Batch, None, None]:
-        return _iterate(self._client.changes(start, feed, timeout=timeout))
+        """A feed from now has all that commits after this has returned."""
+        request = encode_feed(start, feed)
+        first = _wait(self._client._open(request, timeout)) if request.now else None
+        return _iterate(self._client._follow(request, first, timeout))
 
     def close(self) -> None:
         _wait(self._client.close())

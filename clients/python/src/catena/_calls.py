@@ -1,14 +1,12 @@
 """The cluster's calls, and the rules by which a write applies once and its outcome is told truly."""
 
 import time
-from collections.abc import Iterable
 
-from ._conditions import Condition
 from ._errors import CatenaError, Retryable, Unknown, is_recorded
 from ._ids import Attempts, ExpiringId, RequestId
-from ._input import Bytes, check_name, to_list, to_ms
+from ._input import check_name, to_ms
 from ._net.dispatcher import Dispatcher, Request
-from ._query import Place, Scan, Snapshot, encode_read, snapshot_of, value_of
+from ._query import Query, Snapshot, value_of
 from ._txn import Result
 from .v1 import catena_pb2 as pb
 
@@ -21,14 +19,11 @@ class Calls:
         self._dispatcher = dispatcher
         self._writes_end = deadline
 
-    async def read(
-        self, partition: str, get: Iterable[Bytes | Place], scan: Iterable[Scan], guards: Iterable[Condition], paged: bool
-    ) -> Snapshot:
-        call = encode_read(partition, get, to_list("scans", scan), guards, paged)
-        answer = await self._dispatcher.send(Request(call, self.deadline))
+    async def read(self, query: Query) -> Snapshot:
+        answer = await self._dispatcher.send(Request(query.call, self.deadline))
         if not answer.HasField("snapshot"):
             raise Retryable("the node's reply is not that of a read")
-        return snapshot_of(answer.snapshot, partition)
+        return query.snapshot_of(answer.snapshot)
 
     async def resolve(self, partition: str, id: RequestId, *, peek: bool = False, attempts: Attempts | None = None) -> Result:
         """With `attempts`, it is a part of the call that it settles."""

@@ -129,7 +129,7 @@ def _id_of(txn: pb.Transaction) -> RequestId | None:
     return id
 
 
-def transaction_of(txn: pb.Transaction) -> Transaction:
+def _transaction_of(txn: pb.Transaction) -> Transaction:
     return Transaction(
         txn.partition or txn.partition_raw.decode(errors="replace"),
         txn.version,
@@ -141,3 +141,7 @@ def transaction_of(txn: pb.Transaction) -> Transaction:
         txn.restored,
         [_change_of(change, txn.version) for change in txn.changes],
     )
+
+
+def batch_of(page: pb.ChangesResponse, caught_up: bool) -> Batch:
+    return Batch([_transaction_of(txn) for txn in page.transactions], Cursor(page.cursor), caught_up)

@@ -2,26 +2,29 @@
 
 import asyncio
 import time
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterable, Sequence
+from contextlib import aclosing
 from dataclasses import replace
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 from ._calls import Calls
-from ._changes import Batch, Cursor, Feed, Start, encode_feed, transaction_of
+from ._changes import Batch, Feed, Start, batch_of, encode_feed
 from ._conditions import Condition
-from ._errors import invalid
+from ._errors import CatenaError, invalid
 from ._ids import ExpiringId, RequestId, to_id
 from ._input import Bytes, Duration, check_name, check_type, to_list, to_seconds
 from ._net.dialer import Dialer, Tls
 from ._net.directory import Directory
 from ._net.dispatcher import MAX_PATIENCE, Dispatcher
 from ._net.follow import Follower
+from ._net.openings import Opening
 from ._net.tasks import Tasks
-from ._query import Item, Place, Scan, Snapshot, scan_after
+from ._query import Item, Place, Query, Scan, Snapshot, scan_after
 from ._run import EVERYTHING, AsyncRun, check_plain
 from ._txn import Result, Txn, next_attempt
 from ._update import Update
 from ._view import View
+from .v1 import catena_pb2 as pb
 
 T = TypeVar("T")
 
@@ -77,9 +80,10 @@ class AsyncClient:
         """The ID of the client's cluster, once it knows it."""
         return self._directory.cluster_id
 
-    async def commit(self, txn: Txn, *, timeout: Duration | None = None) -> Result:
-        """Runs a transaction. Any outcome but applied is a `CatenaError`."""
-        return await self._calls(timeout).attempt(*next_attempt(check_type("transaction", txn, Txn)))
+    def commit(self, txn: Txn, *, timeout: Duration | None = None) -> Coroutine[Any, Any, Result]:
+        """Runs a transaction as it is now, whenever this is awaited. Any outcome but applied is a `CatenaError`."""
+        call, id, attempts = next_attempt(check_type("transaction", txn, Txn))
+        return self._later(lambda calls: calls.attempt(call, id, attempts), timeout)
 
     async def resolve(self, partition: str, id: RequestId | str, *, timeout: Duration | None = None) -> Result:
         """Ends as the ID's commit did, or else cancels the ID for good and raises `Refused` with the reason CANCELLED."""
@@ -89,7 +93,7 @@ class AsyncClient:
         """A resolve that cancels nothing. An ID without an outcome is `Unknown` with the reason NO_OUTCOME."""
         return await self._calls(timeout).resolve(partition, to_id(id), peek=True)
 
-    async def read(
+    def read(
         self,
         partition: str,
         *,
@@ -98,12 +102,13 @@ class AsyncClient:
         guards: Iterable[Condition] = (),
         paged: bool = False,
         timeout: Duration | None = None,
-    ) -> Snapshot:
+    ) -> Coroutine[Any, Any, Snapshot]:
         """Answers gets and scans from one linearizable snapshot.
 
         A page has its whole range or its limit, or the read is `Invalid`. With `paged`, go on from each page's `next` instead.
         """
-        return await self._calls(timeout).read(partition, get, scan, guards, paged)
+        query = Query(partition, get, scan, guards, paged)
+        return self._later(lambda calls: calls.read(query), timeout)
 
     async def get(self, partition: str, key: Bytes, *, timeout: Duration | None = None) -> Item:
         """Reads one key. A missing key is no error."""
@@ -140,29 +145,22 @@ class AsyncClient:
     ) -> Result:
         """An update that any process can repeat. If the ID has an outcome, it ends with that, whatever the function does now.
 
-        Otherwise an exception from the function cancels the ID, for as long as that is kept.
+        Otherwise an exception from the function cancels the ID, for as long as that is kept. `Invalid` leaves it free.
         """
         check_function(function)
         return await Update(self._calls(timeout), partition, to_id(id), shared=True).loop(function)
 
-    async def changes(
-        self, start: Start, feed: Feed = WHOLE_FEED, *, timeout: Duration | None = None
-    ) -> AsyncGenerator[Batch, None]:
+    def changes(self, start: Start, feed: Feed = WHOLE_FEED, *, timeout: Duration | None = None) -> AsyncGenerator[Batch, None]:
         """Yields the change feed, with a batch about once a second while it is quiet, until the client is closed.
 
         It goes on through failures, and is `Retryable` only if its tries fail for the timeout.
+        A feed from now opens at once, and the client's later calls wait for that.
         """
-        seconds, caught_up = self._begin(timeout), False
-        follower = Follower(self._directory, encode_feed(start, feed), self._patience)
-        try:
-            while not self._dispatcher.closed:
-                page = await follower.next_page(seconds)
-                # To a caller that has caught up, an empty batch says that nothing is new.
-                if page.transactions or page.caught_up or not caught_up:
-                    caught_up |= page.caught_up
-                    yield Batch([transaction_of(txn) for txn in page.transactions], Cursor(page.cursor), caught_up)
-        finally:
-            await follower.leave()
+        request = encode_feed(start, feed)
+        if not request.now:
+            return self._follow(request, None, timeout)
+        self._begin(timeout)
+        return self._follow(request, self._dispatcher.openings.start(lambda: self._open(request, timeout)), timeout)
 
     async def close(self) -> None:
         """Ends the calls in progress and their connections. A feed ends after its next batch."""
@@ -175,6 +173,32 @@ class AsyncClient:
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    async def _later(self, make: Callable[[Calls], Awaitable[T]], timeout: Duration | None) -> T:
+        """An `async def` would look at its arguments only once it is awaited, when the caller may have changed them."""
+        return await make(self._calls(timeout))
+
+    async def _open(self, request: pb.ChangesRequest, timeout: Duration | None) -> pb.ChangesResponse:
+        """Moves the request's start to a cursor. It keeps no connection, since the feed may never be iterated."""
+        async with aclosing(Follower(self._directory, request, self._patience)) as follower:
+            return await follower.next_page(self._begin(timeout))
+
+    async def _follow(
+        self, request: pb.ChangesRequest, opening: Opening | pb.ChangesResponse | None, timeout: Duration | None
+    ) -> AsyncGenerator[Batch, None]:
+        seconds, caught_up = self._begin(timeout), False
+        first = await opening if isinstance(opening, asyncio.Task) else opening
+        if isinstance(first, CatenaError):
+            raise first
+        if first and first.transactions:
+            yield batch_of(first, caught_up)
+        async with aclosing(Follower(self._directory, request, self._patience)) as follower:
+            while not self._dispatcher.closed:
+                page = await follower.next_page(seconds)
+                # To a caller that has caught up, an empty batch says that nothing is new.
+                if page.transactions or page.caught_up or not caught_up:
+                    caught_up |= page.caught_up
+                    yield batch_of(page, caught_up)
 
     async def _pages(self, partition: str, scan: Scan, timeout: Duration | None) -> AsyncGenerator[list[Item], None]:
         rest, taken = check_plain(scan), 0

@@ -3,6 +3,7 @@
 import os
 import re
 import time
+from copy import copy
 from dataclasses import dataclass, field
 
 from ._errors import invalid
@@ -10,6 +11,8 @@ from ._input import Duration, check_name, check_type, to_ms
 
 _MAX_NAME = 128
 _UUID7 = re.compile(r"[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}", re.IGNORECASE)
+# How an ID looks once it has been stored as text. Only the caller knows which ID that was.
+_STORED = re.compile(rf"{_UUID7.pattern}|ExpiringId\(uuid=.*\)|NamedId\(name=.*\)", re.IGNORECASE)
 
 
 def _now_ms() -> int:
@@ -50,7 +53,18 @@ RequestId = NamedId | ExpiringId
 
 
 def to_id(id: RequestId | str) -> RequestId:
-    return id if isinstance(id, NamedId | ExpiringId) else NamedId(id)
+    if isinstance(id, NamedId | ExpiringId):
+        return id
+    if _STORED.fullmatch(check_type("request ID", id, str)):
+        raise invalid(f"the text {id!r} may be a stored request ID, so say which: ExpiringId(uuid) or NamedId(name)")
+    return NamedId(id)
+
+
+def is_same(one: RequestId, other: RequestId) -> bool:
+    """Whether the cluster takes them for one ID. Another keep makes no other."""
+    if isinstance(one, NamedId):
+        return isinstance(other, NamedId) and one.name == other.name
+    return isinstance(other, ExpiringId) and one.uuid.lower() == other.uuid.lower()
 
 
 class Attempts:
@@ -66,6 +80,13 @@ class Attempts:
         self.bound = False
         self.running = 0
         self._started = time.monotonic()
+
+    def handed_over(self) -> "Attempts":
+        """Returns those of a copy of the call. Neither hears of the other's outcome, so neither may begin again."""
+        self.bound = True
+        other = copy(self)
+        other.in_doubt, other.running = self.in_doubt or self.running > 0, 0
+        return other
 
     def take_offer(self, begin_at: int) -> bool:
         """Moves the call's beginning to a time that a shard has offered, unless that could make it apply twice."""

@@ -6,6 +6,7 @@ from datetime import datetime
 from typing import NamedTuple
 
 from ._conditions import Condition, placed, range_is
+from ._errors import invalid
 from ._input import EPOCH, MILLISECOND, Bytes, check_int, check_name, check_type, to_bytes, to_list
 from .v1 import catena_pb2 as pb
 
@@ -120,8 +121,8 @@ class Snapshot:
     """One for each scan."""
 
 
-def encode_read(home: str, get: Iterable[Bytes | Place], scans: list[Scan], guards: Iterable[Condition], paged: bool) -> pb.Call:
-    read = pb.ReadRequest(partition=check_name("partition", home), binary=True, paged=check_type("option paged", paged, bool))
+def _encode_read(home: str, get: Iterable[Bytes | Place], scans: list[Scan], guards: Iterable[Condition]) -> pb.Call:
+    read = pb.ReadRequest(partition=check_name("partition", home), binary=True)
     places = [key if isinstance(key, Place) else Place(home, key) for key in to_list("keys", get)]
     # The node answers each list in turn, so the keys keep their order only in one.
     if all(place.partition == home for place in places):
@@ -179,5 +180,20 @@ def _page_of(page: pb.Page, home: str) -> Page:
     )
 
 
-def snapshot_of(reply: pb.ReadResponse, home: str) -> Snapshot:
-    return Snapshot(reply.version, [_item_of(item) for item in reply.items], [_page_of(page, home) for page in reply.pages])
+class Query:
+    """A read, as its arguments were when it was made."""
+
+    def __init__(
+        self, home: str, get: Iterable[Bytes | Place], scan: Iterable[Scan], guards: Iterable[Condition], paged: bool
+    ) -> None:
+        self._home, self._scans, self._paged = home, to_list("scans", scan), check_type("option paged", paged, bool)
+        self.call = _encode_read(home, get, self._scans, guards)
+
+    def snapshot_of(self, reply: pb.ReadResponse) -> Snapshot:
+        """The client checks the pages itself, since not every release of a node does."""
+        pages = [_page_of(page, self._home) for page in reply.pages]
+        for i, (scan, page) in enumerate(zip(self._scans, pages, strict=True)):
+            if not self._paged and page.next is not None and not 0 < scan.limit <= page.count:
+                advice = "use the client's scan, browse or count, or set paged and go on from each page's next"
+                raise invalid(f"scan {i} is cut short after {page.count} keys, since one read can cover no more; {advice}")
+        return Snapshot(reply.version, [_item_of(item) for item in reply.items], pages)

@@ -1,12 +1,14 @@
 """The operations of a commit."""
 
-from copy import copy
-from dataclasses import dataclass
+import os
+from copy import copy, deepcopy
+from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Self
 
 from ._conditions import Condition, placed
-from ._ids import Attempts, ExpiringId, RequestId, to_id
+from ._errors import invalid
+from ._ids import Attempts, ExpiringId, NamedId, RequestId, is_same, to_id
 from ._input import EPOCH, LEAST, MILLISECOND, MOST, Bytes, Duration, check_int, check_name, check_time, to_bytes, to_ms
 from ._query import Value
 from .v1 import catena_pb2 as pb
@@ -118,11 +120,46 @@ class Operations:
 
 @dataclass(slots=True)
 class _Whole:
-    """What the views of a `Txn` from its partitions share."""
+    """What the views of a `Txn` from its partitions share.
+
+    Of each list only the first entry counts. So threads that add one at the same time agree, with no lock to deadlock on.
+    """
 
     request: pb.CommitRequest
-    id: RequestId | None = None
-    attempts: Attempts | None = None
+    ids: list[RequestId] = field(default_factory=list)
+    calls: list[Attempts] = field(default_factory=list)
+    process: int = field(default_factory=os.getpid)
+
+    @property
+    def id(self) -> RequestId:
+        if not self.ids:
+            if self.process != os.getpid():
+                raise invalid(
+                    "the Txn has no ID yet, so each process after a fork would draw its own; read its id before the fork"
+                )
+            self.ids.append(ExpiringId())
+        return self.ids[0]
+
+    @property
+    def attempts(self) -> Attempts:
+        if not self.calls:
+            self.calls.append(Attempts())
+        return self.calls[0]
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """A copy is the same request. Once an ID has ended, only the call's beginning keeps that from applying again."""
+        id = self.id
+        dated = self.calls or (isinstance(id, NamedId) and id.keep is not None)
+        return _Whole, (self.request, [id], [self.attempts.handed_over()] if dated else [])
+
+    def __deepcopy__(self, _: object) -> "_Whole":
+        if not self.ids:
+            raise invalid(
+                "the Txn has no ID yet, so its copy could mean this request or a new one; build a new Txn, or give it an ID"
+            )
+        other = copy(self)
+        other.request = deepcopy(self.request)
+        return other
 
 
 class Txn(Operations):
@@ -140,15 +177,14 @@ class Txn(Operations):
     @property
     def id(self) -> RequestId:
         """Without `with_id`, an expiring ID is drawn when it is first needed."""
-        if self._whole.id is None:
-            self._whole.id = ExpiringId()
         return self._whole.id
 
     def with_id(self, id: RequestId | str) -> Self:
-        """A string is a `NamedId` that is kept for good."""
-        id = to_id(id)
-        if id != self._whole.id:
-            self._whole.id, self._whole.attempts = id, None
+        """A string is a `NamedId` that is kept for good, unless it looks like a stored ID, which is invalid."""
+        id, whole = to_id(id), self._whole
+        if whole.ids and not is_same(id, whole.id):
+            whole.calls = []
+        whole.ids = [id]
         return self
 
     def get(self, key: Bytes) -> Self:
@@ -167,6 +203,4 @@ class Txn(Operations):
 def next_attempt(txn: Txn) -> tuple[pb.Call, RequestId, Attempts]:
     """Copies the request. All commits of a `Txn` under one ID, by any client, are attempts of one call."""
     whole = txn._whole
-    if whole.attempts is None:
-        whole.attempts = Attempts()
-    return pb.Call(commit=whole.request), txn.id, whole.attempts
+    return pb.Call(commit=whole.request), whole.id, whole.attempts

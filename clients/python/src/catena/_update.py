@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from ._calls import Calls
 from ._conditions import Condition, absent, exists, placed, range_is
-from ._errors import CatenaError, Conflict, Invalid, Retryable, Unknown, WrongCluster, is_recorded, last_answer
+from ._errors import CatenaError, Conflict, Invalid, Retryable, Unknown, WrongCluster, invalid, is_recorded, last_answer
 from ._ids import Attempts, RequestId
 from ._input import check_name
 from ._net.directory import chance
@@ -30,6 +30,12 @@ def _found_id_free(error: CatenaError) -> bool:
     """Whether the last attempt got an answer that a head gives only to an ID without an outcome."""
     answer = last_answer(error)
     return isinstance(answer, Conflict) or answer.reason in ("FROZEN", "DISK_FULL", "CLOCK_AHEAD")
+
+
+def check_ran(returned: object) -> object:
+    if inspect.isgenerator(returned) or inspect.isasyncgen(returned):
+        raise invalid("the update's function has returned a generator, whose code would never run")
+    return returned
 
 
 class Update:
@@ -65,7 +71,7 @@ class Update:
         run = OpenRun(View(self._calls, self._home))
         raised: Exception | None = None
         try:
-            if inspect.isawaitable(returned := function(AsyncRun(run, self._home))):
+            if inspect.isawaitable(returned := check_ran(function(AsyncRun(run, self._home)))):
                 await returned
         except Exception as error:
             raised = error
@@ -77,6 +83,9 @@ class Update:
         if run.failure:
             # The function did not get to decide, so the ID stays free for another try.
             return await self._fail(run.failure)
+        if isinstance(raised, Invalid):
+            # Nor is a bad argument a decision.
+            return await self._fail(raised)
         may_have_outcome = self._attempts.in_doubt or self._shared
         if raised is not None:
             if may_have_outcome:

@@ -8,7 +8,7 @@ from ._calls import Calls
 from ._conditions import Condition, version_is
 from ._errors import Invalid
 from ._input import to_bytes
-from ._query import MAX_LIMIT, Item, Page, Place, Scan, Snapshot, scan_after, scan_before
+from ._query import MAX_LIMIT, Item, Page, Place, Query, Scan, Snapshot, scan_after, scan_before
 from .v1 import catena_pb2 as pb
 
 
@@ -125,7 +125,7 @@ class View:
     async def _read(self, partition: str, get: Sequence[Place], scan: Sequence[Scan]) -> Snapshot:
         # The run's home should be the busiest partition. But a run that reads only one guest would hold its keys for nothing.
         home = self._home if any(guard.partition == self._home for guard in self.guards) else partition
-        snapshot = await self._calls.read(home, get, scan, self.guards, paged=True)
+        snapshot = await self._calls.read(Query(home, get, scan, self.guards, paged=True))
         if home == self._home:
             self.version = snapshot.version
         return snapshot

@@ -5,6 +5,7 @@ import type { RequestId } from "../id.js";
 import { Unreachable } from "./contact.js";
 import type { Directory } from "./directory.js";
 import { Link, type Attempt } from "./link.js";
+import { Openings } from "./openings.js";
 import { pause } from "./pause.js";
 
 const maxCallsInMessage = 1000;
@@ -63,6 +64,7 @@ function pauseAfter(failures: number): number {
 
 /** Sends calls in batches over one stream, and tries each again until its outcome is final or its time is up. */
 export class Dispatcher {
+  readonly openings = new Openings();
   readonly #directory: Directory;
   /** All calls in progress, and those of them that wait to be sent. */
   readonly #calls = new Set<Call>();
@@ -104,6 +106,7 @@ export class Dispatcher {
       if (this.#closed) this.#giveUp(call, "DEADLINE", "the client is closed");
       else if (limit.signal?.aborted) this.#abort(call);
       else if (this.#held > maxHeld) this.#giveUp(call, "OVERLOADED", "the client has too many calls in progress");
+      else if (this.openings.holdCalls) void this.openings.wait(limit.deadline).then(() => this.#enqueue(call));
       else this.#enqueue(call);
     });
   }

@@ -10,6 +10,7 @@ from .._errors import CatenaError, Retryable, Unknown, error_of, invalid
 from ..v1 import catena_pb2 as pb
 from .directory import Directory, chance
 from .link import Link
+from .openings import Openings
 from .survey import Unreachable
 from .tasks import Tasks
 
@@ -61,6 +62,7 @@ def pause_after(failures: int) -> float:
 class Dispatcher:
     def __init__(self, directory: Directory, tasks: Tasks, patience: float) -> None:
         self.closed = False
+        self.openings = Openings()
         self._directory, self._tasks, self._patience = directory, tasks, patience
         # All calls in progress, and those of them that wait to be sent.
         self._calls: set[_Call] = set()
@@ -78,6 +80,8 @@ class Dispatcher:
         size = request.call.ByteSize()
         if size > _MAX_CALL:
             raise invalid(f"the request has {size} bytes, over the limit of 8 MiB")
+        if self.openings.holds:
+            await self.openings.wait(request.deadline)
         if self.closed:
             raise Retryable("the client is closed", reason="DEADLINE")
         if self._held + size > _MAX_HELD:
@@ -101,6 +105,8 @@ class Dispatcher:
 
     def close(self) -> None:
         self.closed = True
+        for hold in self.openings.holds:
+            hold.cancel()
         for call in self._calls:
             self._end(call, Retryable("the client is closed", reason="DEADLINE"))
 

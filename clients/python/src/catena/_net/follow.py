@@ -40,6 +40,7 @@ class Follower:
         self._directory, self._request, self._patience = directory, request, patience
         self._contact: Contact | None = None
         self._last: Contact | None = None
+        request.wait_ms = 0
 
     async def next_page(self, timeout: float) -> pb.ChangesResponse:
         deadline, failures = time.monotonic() + timeout, 0
@@ -52,11 +53,11 @@ class Follower:
                     raise error.stranger from None
                 if time.monotonic() > deadline:
                     raise Retryable(f"the time ran out: {error}", reason="DEADLINE") from error
-            await self.leave()
+            await self.aclose()
             await asyncio.sleep(pause_after(failures))
             failures += 1
 
-    async def leave(self) -> None:
+    async def aclose(self) -> None:
         if self._contact:
             self._last, self._contact = self._contact, None
             await self._last.channel.close()

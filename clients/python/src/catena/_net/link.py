@@ -17,6 +17,8 @@ T = TypeVar("T")
 _TICK = 0.25
 # A node counts as dead once its answer is overdue by so many seconds.
 _GRACE = 2
+# The node may cut any page short, since `Query` checks them. Unlike the field of that name, every release takes this.
+_PAGED = ("catena-paged", "true")
 
 
 class Link(Generic[T]):
@@ -42,7 +44,7 @@ class Link(Generic[T]):
         self._writing = False
         self._over = False
         method = contact.channel.stream_stream("/catena.v1.Catena/Stream", response_deserializer=pb.Answers.FromString)
-        self._stream = method(metadata=contact.metadata)
+        self._stream = method(metadata=(*contact.metadata, _PAGED))
         tasks.start(self._read())
         tasks.start(self._watch())
 
