@@ -137,7 +137,7 @@ func drawSettings(r *rand.Rand, o Options) settings {
 	s.seek, s.sliceRows, s.cluster.IDWindow = pick(r, 0, s.sync/2, s.sync/2, 10*ms), pick(r, 0, 1, 4), pick(r, time.Second, 4*time.Second, forever, forever)
 	s.commanding, s.shelves = pick(r, 0, 0.02, 0.1), r.IntN(10) == 0
 	if s.planner.FirstLevel = release.Highest; r.IntN(3) == 0 {
-		s.planner.FirstLevel -= pick[release.Level](r, 0, 1, 1, 1)
+		s.planner.FirstLevel = pick(r, release.Highest-1, release.Lowest, release.Lowest, release.Lowest)
 		s.olderPrograms, s.upgradeGap, s.upgradesInTheEnd = pick(r, 0.3, 1), pick(r, 30*ms, 150*ms, 600*ms), pick(r, false, true)
 	}
 	s.expiring = r.IntN(3) == 0

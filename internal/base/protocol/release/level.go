@@ -16,13 +16,15 @@ const (
 	Level1
 	// Level2 is that of release 0.7.0.
 	Level2
-	// Level3 lets a cluster cede its shards to a standby, and a recovered shard learn what its guests applied.
+	// Level3 is that of release 0.8.0. It lets a cluster cede its shards to a standby, and a recovered shard learn what its guests applied.
 	Level3
+	// Level4 lets the membership service keep more of what a shard was told, beyond the loss of its disks.
+	Level4
 
 	// Lowest is the lowest level at which this build runs a cluster. It reads the stored data of all earlier ones.
 	Lowest = Level2
 	// Highest is the highest level that this build knows.
-	Highest = Level3
+	Highest = Level4
 )
 
 // Levels is how far a cluster's upgrades have come. Neither ever falls, and InForce never passes Pinned.
