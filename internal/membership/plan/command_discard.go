@@ -26,12 +26,15 @@ func (j *Commands) Discard(name cluster.NodeName, only *cluster.ShardID) (*state
 		return nil, fmt.Errorf("node %q keeps no copy under an alarm", name)
 	}
 	for _, s := range shards {
+		if n.session == 0 && slices.Contains(s.record.Aside, name) {
+			return nil, fmt.Errorf("node %q has not shown its files to this membership leader: start it, or declare its disk destroyed", name)
+		}
 		if s.record.Alarmed(name) && len(j.keeper.fullCopies(s)) == 0 {
 			return nil, fmt.Errorf("shard %d has no full copy on a node that is up, and may need the copy on node %q: wait until it takes writes", s.id, name)
 		}
 	}
 	for _, s := range shards {
-		if j.edit(s, func(r *state.ShardRecord) { dismissFiles(r, name) }); !s.record.Alarmed(name) {
+		if j.edit(s, func(r *state.ShardRecord) { dismissFiles(r, n) }); !s.record.Alarmed(name) {
 			continue
 		}
 		s.unwantedAt = j.now

@@ -36,6 +36,8 @@ func (j *keeper) setAside(s *shard) {
 		return
 	}
 	for _, peer := range done {
+		n := j.node(peer.Node)
+		n.AsideFiles = append(slices.Clip(n.AsideFiles), cluster.AsideFile{Shard: s.id, Epoch: s.record.Config.Epoch, Run: peer.Run})
 		j.edit(s, func(r *state.ShardRecord) {
 			r.Alarms = slices.DeleteFunc(slices.Clone(r.Alarms), func(a state.Alarm) bool { return a.Node == peer.Node })
 			forgetAside(r, peer.Node)
@@ -74,10 +76,23 @@ func (j *keeper) alarmForFiles(s *shard) {
 	}
 }
 
-func dismissFiles(r *state.ShardRecord, name cluster.NodeName) {
-	forgetAside(r, name)
-	others := slices.DeleteFunc(slices.Clone(r.Dismissed), func(d state.Dismissal) bool { return d.Node == name })
-	r.Dismissed = append(others, state.Dismissal{Node: name, Through: r.Config.Epoch})
+// dismissFiles covers the files that n has shown, and none that it makes in a later epoch.
+func dismissFiles(r *state.ShardRecord, n *node) {
+	forgetAside(r, n.Node)
+	word, others := state.Dismissal{Node: n.Node}, []state.Dismissal(nil)
+	for _, d := range r.Dismissed {
+		if d.Node == n.Node {
+			word = d
+		} else {
+			others = append(others, d)
+		}
+	}
+	for _, file := range n.AsideFiles {
+		if file.Shard == r.Config.Shard {
+			word.Through = max(word.Through, file.Epoch)
+		}
+	}
+	r.Dismissed = append(others, word)
 }
 
 // forgetAside ends the alarm for a node's files.

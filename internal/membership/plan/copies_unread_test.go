@@ -1,13 +1,12 @@
 package plan
 
 import (
-	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/catena/internal/base/protocol/cluster"
-	"example.com/catena/internal/check/knownbug"
 )
 
 // forcedWithout returns a shard that has gone on from half of its history, and the absent node that has the rest.
@@ -106,9 +105,18 @@ func TestADiscardDoesNotCoverAFileThatIsMadeLater(t *testing.T) {
 	m.AsideFiles = append(m.AsideFiles, later)
 	w.start(m)
 	w.awaitWhole(time.Minute)
-	var broken error
-	if len(w.planner.Status.Explain(0).KeptBy) == 0 {
-		broken = errors.New("the later file has no alarm")
-	}
-	knownbug.Shows(t, "a discard also covers unread writes that a node outside the chain sets aside later", broken)
+	w.want(slices.Contains(w.planner.Status.Explain(0).KeptBy, m.Node), "the later file has no alarm")
+}
+
+func TestNoFileIsDismissedUnseen(t *testing.T) {
+	w, m := forcedWithout(t)
+	m.wipe()
+	m.AsideFiles = []cluster.AsideFile{{Epoch: w.config(0).Epoch}}
+	w.start(m)
+	w.awaitWhole(time.Minute)
+	w.kill(m)
+	w.elect()
+	w.run(time.Minute)
+	_, err := w.planner.Commands.Discard(m.Node, nil)
+	w.want(err != nil && strings.Contains(err.Error(), "has not shown its files"), "the discard ends with %v", err)
 }
