@@ -29,7 +29,7 @@ func (r *replica) withAccess(report cluster.Report) cluster.Report {
 	if archive, behind := r.store.Backlog(); behind {
 		report.Backlog, report.Archive = true, string(archive)
 	}
-	if table := r.store.Ranges(); !slices.Equal(table, report.Table()) {
+	if table := r.knownRanges(report.Epoch); !slices.Equal(table, report.Table()) {
 		report.Ranges = new(table)
 	}
 	if table := r.store.Forfeited(); !slices.Equal(table, report.Forfeits()) {
@@ -58,6 +58,16 @@ func (r *replica) withAccess(report cluster.Report) cluster.Report {
 		report.Switch = cluster.SwitchedToThawed
 	}
 	return report
+}
+
+// knownRanges returns the range table for a report. Until the epoch's opening is applied, the log may have later words than
+// the database, so the service's own stand where they are newer. Only an applied opening shows that a recovery has lost one.
+func (r *replica) knownRanges(epoch cluster.Epoch) cluster.RangeTable {
+	table, config := r.store.Ranges(), r.config.Load()
+	if r.store.Applied().Epoch == epoch || config == nil || len(config.Ranges) == 0 {
+		return table
+	}
+	return cluster.Latest([]cluster.RangeTable{config.Ranges, table})
 }
 
 // redoSwitches has a head commit as many freezes or thaws as a recovery has lost, in the step in which it begins to lead.
