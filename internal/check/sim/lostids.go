@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/catena/internal/base/protocol/changes"
 	"example.com/catena/internal/base/protocol/cluster"
@@ -129,9 +130,9 @@ func (r *replica) startCheck() {
 	})
 }
 
-func (r *replica) runCheck(check *store.Check) {
+func (r *replica) runCheck(check *record.Check) {
 	var applied []*wire.Request
-	gap, lostAt := false, check.Homes().Before-int64(ids.MostAhead)
+	gap, lostAt := false, int64(check.Lost.Before)
 	for _, guest := range r.shards {
 		parts, whole, served := r.readParts(guest, check)
 		// The consumer waits for a shard, and keeps what it has read of the others.
@@ -156,7 +157,7 @@ func (r *replica) runCheck(check *store.Check) {
 			return
 		}
 		for i := range parts {
-			if !r.adopt(&parts[i]) {
+			if !check.Skip(&parts[i], time.UnixMilli(int64(r.trueTime())).Add(r.node.clockError(r.now)), r.cluster.IDWindow) && !r.adopt(&parts[i], check.Lost.Before) {
 				return
 			}
 		}
@@ -187,7 +188,7 @@ func (s *shard) appliedFor(homes *changes.Homes) (calls []*wire.Request) {
 }
 
 // readParts stands for a consumer that has caught up. whole says that the guest lacks none.
-func (w *world) readParts(guest *shard, check *store.Check) (parts []record.GuestPart, whole, served bool) {
+func (w *world) readParts(guest *shard, check *record.Check) (parts []record.GuestPart, whole, served bool) {
 	if len(guest.heads) == 0 {
 		// The shard has yet to be added.
 		return nil, true, int(guest.id) >= w.cluster.Shards
@@ -217,14 +218,14 @@ func (w *world) readParts(guest *shard, check *store.Check) (parts []record.Gues
 	}
 }
 
-func (p *process) adopt(part *record.GuestPart) (done bool) {
+func (p *process) adopt(part *record.GuestPart, lostAt ids.Millis) (done bool) {
 	var answer wire.Outcome
 	if part.Named {
 		if answer = p.callForCheck(part.Question()); answer.Status != wire.Applied {
 			return false
 		}
 	}
-	adoption := part.Adoption(&answer, ids.Millis(p.trueTime()), p.cluster.IDWindow)
+	adoption := part.Adoption(&answer, lostAt, p.cluster.IDWindow)
 	return adoption == nil || p.callForCheck(adoption).Status == wire.Applied
 }
 

@@ -135,7 +135,7 @@ type Store interface {
 	BeginMove(r cluster.HashRange, to cluster.ShardID) error
 	CancelMove()
 	OpenLostRanges()
-	Check() store.Check
+	Check() record.Check
 	RequireChecked() error
 	Read(calls []store.Call, reply func(*store.Call, []byte)) (used, work int)
 

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"example.com/catena/internal/base/protocol/cluster"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // The check after a forced recovery is a job beside the head: see package traces. A replica only calls for it, and reports its word.
@@ -54,14 +54,14 @@ func (s *Set) NoteCheck(shard cluster.ShardID, obstacle string) {
 }
 
 // Check is store.Shard.Check for a shard that this node leads.
-func (s *Set) Check(ctx context.Context, shard cluster.ShardID) (store.Check, error) {
-	var check store.Check
+func (s *Set) Check(ctx context.Context, shard cluster.ShardID) (record.Check, error) {
+	var check record.Check
 	err := s.asHeadWhen(ctx, shard, atOnce, func(r *replica, done func(error)) {
 		check = r.store.Check()
 		done(nil)
 	})
 	if err != nil {
-		return store.Check{}, err
+		return record.Check{}, err
 	}
 	return check, nil
 }

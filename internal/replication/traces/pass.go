@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -15,8 +16,6 @@ import (
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/dispatch"
 	"example.com/catena/internal/dispatch/consume"
-	"example.com/catena/internal/storage/store"
-	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 )
 
@@ -31,7 +30,7 @@ const (
 type pass struct {
 	*Checker
 	shard      cluster.ShardID
-	check      *store.Check
+	check      *record.Check
 	dispatcher *dispatch.Dispatcher
 	window     time.Duration
 
@@ -63,8 +62,10 @@ func (p *pass) readFrom(ctx context.Context, since int64) error {
 		parts, err := consumer.Next(ctx)
 		if _, waits := errors.AsType[consume.Unavailable](err); waits {
 			p.Replicas.NoteCheck(p.shard, "it waits, since "+err.Error())
-			_, err = p.awaitShard(ctx, p.shard, func(*store.Check) bool { return true })
+			_, err = p.awaitShard(ctx, p.shard, func(*record.Check) bool { return true })
 		}
+		now := time.Now()
+		parts = slices.DeleteFunc(parts, func(part record.GuestPart) bool { return p.check.Skip(&part, now, p.window) })
 		if err == nil && len(parts) > 0 {
 			err = p.adoptAll(ctx, parts)
 		}
@@ -90,10 +91,10 @@ func (p *pass) ownParts(pages []changes.Page) (parts []record.GuestPart, err err
 func (p *pass) adoptAll(ctx context.Context, parts []record.GuestPart) error {
 	if p.check.Refillable {
 		p.Replicas.NoteCheck(p.shard, "it stays empty for a refill, until a call or a backup needs it while it is not frozen")
-		now, err := p.awaitShard(ctx, p.shard, func(check *store.Check) bool { return !check.Refillable })
+		now, err := p.awaitShard(ctx, p.shard, func(check *record.Check) bool { return !check.Refillable })
 		if err != nil {
 			return err
-		} else if !now.IsOfSameLoss(p.check) {
+		} else if now.Lost != p.check.Lost {
 			return errors.New("it begins again after a refill")
 		}
 		p.check.Refillable = false
@@ -113,7 +114,7 @@ func (p *pass) adopt(ctx context.Context, part *record.GuestPart) (err error) {
 			return err
 		}
 	}
-	if adoption := part.Adoption(&answer, ids.Millis(time.Now().UnixMilli()), p.window); adoption != nil {
+	if adoption := part.Adoption(&answer, p.check.Lost.Before, p.window); adoption != nil {
 		_, err = p.call(ctx, adoption)
 		p.adopted.Add(1)
 	}

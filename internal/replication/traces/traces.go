@@ -16,7 +16,7 @@ import (
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/dispatch"
 	"example.com/catena/internal/replication/replica"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 const (
@@ -60,7 +60,7 @@ func (c *Checker) Run(ctx context.Context) {
 // persist returns once the shard is checked, or has another head.
 func (c *Checker) persist(ctx context.Context, shard cluster.ShardID) {
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		check, err := c.awaitShard(ctx, shard, func(check *store.Check) bool { return check.Open })
+		check, err := c.awaitShard(ctx, shard, func(check *record.Check) bool { return check.Open })
 		if err != nil {
 			return
 		}
@@ -75,7 +75,7 @@ func (c *Checker) persist(ctx context.Context, shard cluster.ShardID) {
 
 var errChecked = errors.New("the shard needs no check")
 
-func (c *Checker) awaitShard(ctx context.Context, shard cluster.ShardID, ready func(*store.Check) bool) (store.Check, error) {
+func (c *Checker) awaitShard(ctx context.Context, shard cluster.ShardID, ready func(*record.Check) bool) (record.Check, error) {
 	for {
 		switch check, err := c.Replicas.Check(ctx, shard); {
 		case err != nil:
@@ -86,13 +86,13 @@ func (c *Checker) awaitShard(ctx context.Context, shard cluster.ShardID, ready f
 			return check, nil
 		}
 		if !sleep.For(ctx, lookEvery) {
-			return store.Check{}, context.Cause(ctx)
+			return record.Check{}, context.Cause(ctx)
 		}
 	}
 }
 
 // check makes one attempt.
-func (c *Checker) check(ctx context.Context, shard cluster.ShardID, check *store.Check) error {
+func (c *Checker) check(ctx context.Context, shard cluster.ShardID, check *record.Check) error {
 	options, chart := c.Client, c.Map()
 	options.Cluster, options.Timeout = chart.Cluster, patience
 	p := pass{Checker: c, shard: shard, check: check, dispatcher: dispatch.New(options), window: chart.Settings.IDWindow}

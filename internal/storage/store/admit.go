@@ -83,7 +83,7 @@ func (x *recordExecution) admit(step record.Record) (done bool, _ error) {
 		return x.admitSetSlot(step)
 	case *record.LockStep:
 		return x.admitLockStep(step)
-	case *endOfCheck:
+	case *record.EndOfCheck:
 		return x.admitEndOfCheck(step)
 	case *record.Inherit:
 		return true, x.inherit(step)

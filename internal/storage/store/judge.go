@@ -96,7 +96,9 @@ func (x *callExecution) stateOf(r *request, c *ids.Call, s *ids.State) (verdict 
 		s.Remnant = r.remnant
 	}
 	if err == nil && c.Named && (!s.Recorded || s.Outcome.Refused) && c.ReliesOnGuests() {
-		s.Trace, err = x.traceAt(record.HomeTraceName(r.Partition, r.Name))
+		var trace wire.Value
+		trace, err = x.view.namedRow(record.HomeTraceName(r.Partition, r.Name))
+		s.Trace = record.TraceIn(&trace)
 	}
 	return row.Bytes, err
 }

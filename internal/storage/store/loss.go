@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 
-	"example.com/catena/internal/base/protocol/changes"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
@@ -126,22 +125,10 @@ func (s *Shard) newestMeta() *record.Meta {
 	return &s.applied
 }
 
-// Check is what the job needs to know of a shard.
-type Check struct {
-	// Due says that there is a job. Open says that it may run, since the shard takes calls and knows its ranges.
-	Due, Open bool
-	// Refillable says that the shard is empty, and no call has needed it yet. It would take no backup once it has a trace.
-	Refillable bool
-
-	shard  cluster.ShardID
-	owners cluster.Owners
-	lost   record.Loss
-}
-
 // Check is for a head.
-func (s *Shard) Check() Check {
+func (s *Shard) Check() record.Check {
 	m, access := &s.applied, s.Access()
-	c := Check{shard: s.ID, owners: s.ownersIn(m), lost: m.Lost}
+	c := record.Check{Shard: s.ID, Owners: s.ownersIn(m), Lost: m.Lost, Time: m.Time}
 	// Below level 3 no record ends the state, so each head checks for itself.
 	c.Due = m.LacksLoss(s.lostIn) || s.uncheckedBefore(m) != 0 || m.Lost.Before != 0 && m.Level >= release.Level3
 	c.Open = !m.LacksLoss(s.lostIn) && s.takesCheck(m)
@@ -154,45 +141,19 @@ func (s *Shard) takesCheck(state *record.Meta) bool {
 	return (access == cluster.Unrestricted || access == cluster.Frozen) && !s.inDoubt(state)
 }
 
-// Since returns the time from which the job must read the parts.
-func (c *Check) Since() ids.Millis { return max(c.lost.Since, record.WholeHistory) }
-
-// Homes returns the partitions whose commits the job must learn of.
-func (c *Check) Homes() *changes.Homes {
-	return &changes.Homes{Ranges: c.owners.RangesOf(c.shard, cluster.AllHashes), Before: int64(c.lost.Before + ids.MostAhead)}
-}
-
-// IsOfSameLoss reports whether a job that began with the one can go on with the other.
-func (c *Check) IsOfSameLoss(other *Check) bool { return c.lost == other.lost }
-
-// End returns the record for a job that has adopted all the traces. A head refuses it if the shard has had another loss meanwhile.
-// gap says that some shard has lacked parts.
-func (c *Check) End(gap bool) record.Record {
-	return &endOfCheck{lost: c.lost, gap: gap || c.IsOfLevel2()}
-}
-
-// IsOfLevel2 reports whether that level has noted the loss. The shard then stays unsure, whatever the job finds.
-func (c *Check) IsOfLevel2() bool { return c.lost.Since == 0 }
-
-// endOfCheck is never logged itself.
-type endOfCheck struct {
-	record.RaiseEarliest
-	lost record.Loss
-	gap  bool
-}
-
-func (x *recordExecution) admitEndOfCheck(e *endOfCheck) (done bool, _ error) {
+func (x *recordExecution) admitEndOfCheck(e *record.EndOfCheck) (done bool, _ error) {
 	state := &x.overlay.Meta
-	if state.Lost != e.lost || x.hasNewLoss() || !x.takesCheck(state) {
+	if state.Lost != e.Lost || x.hasNewLoss() || !x.takesCheck(state) {
 		return false, errors.New("the shard has changed during the check")
 	}
+	x.raiseEdge(e.Edge)
 	// The remnants that were lost would have raised it as they ended.
 	if x.leaveBehind(x.shardTime() + ids.MostAhead); x.header.Level >= release.Level3 {
-		if x.logAs(&record.Loss{Era: e.lost.Era}, 0); e.gap {
-			x.inheritLoss(e.lost.Before)
+		if x.logAs(&record.Loss{Era: e.Lost.Era}, 0); e.Gap {
+			x.inheritLoss(e.Lost.Before)
 		}
 	} else {
-		x.overlay.checked = e.lost
+		x.overlay.checked = e.Lost
 	}
 	return true, nil
 }

@@ -40,14 +40,14 @@ func (b *branches) check() (adopted int) {
 		}
 		check(t, changes.Each(page.Records, func(r *changes.Record) {
 			part, is := job.PartIn(r)
-			if !is {
+			if !is || job.Skip(&part, b.home.clock.Wall.Add(b.jobAhead), b.home.clock.Window) {
 				return
 			}
 			var answer wire.Outcome
 			if part.Named {
 				answer = b.guest.outcome(part.Question())
 			}
-			if adoption := part.Adoption(&answer, record.ClockAt(b.home.clock.Wall), b.home.clock.Window); adoption != nil {
+			if adoption := part.Adoption(&answer, job.Lost.Before, b.home.clock.Window); adoption != nil {
 				b.home.answersWith(wire.Applied, "an adoption", adoption)
 				adopted++
 			}
@@ -298,5 +298,24 @@ func TestAnEndThatWasPutOffLiftsNoTraceOfALaterUse(t *testing.T) {
 		b.home.sweepAll()
 		b.wait(time.Second)
 		b.pays(wire.TooOld, "its second delivery", time.Hour)
+	}
+}
+
+func TestNoClockMakesACheckDropAnExpiringID(t *testing.T) {
+	const ahead = 3 * time.Hour
+	for _, shardToo := range []bool{false, true} {
+		b := newBranches(t)
+		b.pays(wire.Applied, "the call", unnamed)
+		b.loseHome(t)
+		right := b.home.clock
+		if b.jobAhead = ahead; shardToo {
+			b.home.clock.Stamp = right.Wall.Add(ahead)
+		}
+		b.tellOfLoss()
+		if adopted := b.check(); (adopted == 0) != shardToo {
+			t.Errorf("the check has brought %d markers", adopted)
+		}
+		b.home.clock.Stamp = right.Stamp
+		b.resolves(wire.TooOld, unnamed, 0)
 	}
 }

@@ -14,6 +14,8 @@ type branches struct {
 	home, guest *office
 	// ahead is how far the clock of the caller is.
 	ahead time.Duration
+	// jobAhead is how far that of the check's job is.
+	jobAhead time.Duration
 	// undated says that the caller does not tell when it began.
 	undated bool
 }

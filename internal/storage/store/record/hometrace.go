@@ -36,24 +36,31 @@ func (p *GuestPart) Question() *wire.Request {
 	return &wire.Request{Kind: wire.KindReadTrace, Partition: p.Guest, Name: HomeTraceName(p.Home, p.ID)}
 }
 
-// Adoption returns the call that tells the home of the part, or nil if its ID has ended. answer is that to the Question, for a named ID.
-// It has a beginning, which tells it from an import's.
-func (p *GuestPart) Adoption(answer *wire.Outcome, now ids.Millis, window time.Duration) *wire.Request {
+// Adoption returns the call that tells the home of the part, or nil if its named ID has ended. answer is that to the Question, for such an ID.
+// The call has a beginning, which tells it from an import's. lostAt is the time of the loss.
+func (p *GuestPart) Adoption(answer *wire.Outcome, lostAt ids.Millis, window time.Duration) *wire.Request {
 	adopt := func(name []byte, row wire.Value) *wire.Request {
-		return &wire.Request{Kind: wire.KindAdoptID, Partition: p.Home, Name: name, Verdict: &row, Began: int64(now)}
+		return &wire.Request{Kind: wire.KindAdoptID, Partition: p.Home, Name: name, Verdict: &row, Began: int64(lostAt)}
 	}
 	if !p.Named {
-		if row := markerAt(ids.TimeOf(p.ID), window, MayHaveApplied, p.ID); ids.Millis(row.Deadline) > now {
-			return adopt(MarkerName(p.Home, p.ID), row)
-		}
-		return nil
+		return adopt(MarkerName(p.Home, p.ID), markerAt(ids.TimeOf(p.ID), window, MayHaveApplied, p.ID))
 	}
-	life := cross.Life{Began: answer.Counters[0], End: answer.Counters[1]}
-	if life.Began == 0 && p.Applied+ids.RemnantLife < now {
+	life, guestTime := cross.Life{Began: answer.Counters[0], End: answer.Counters[1]}, lostAt
+	// Release 0.8.0 tells only the first two.
+	if len(answer.Counters) > 2 {
+		guestTime = ids.Millis(answer.Counters[2])
+	}
+	if life.Began == 0 && p.Applied+ids.RemnantLife < guestTime {
 		return nil
 	} else if life.Began == 0 {
 		// No trace ends so soon, so the part is from level 1, which left none.
 		life.Began = int64(max(p.Arrived, 1))
 	}
 	return adopt(HomeTraceName(p.Home, p.ID), NamedTrace(life))
+}
+
+// TraceAnswer returns the answer to a Question, from the row and the time of the guest's shard.
+func TraceAnswer(row *wire.Value, now ids.Millis) *wire.Outcome {
+	trace := TraceIn(row)
+	return &wire.Outcome{Status: wire.Applied, Counters: []int64{int64(trace.Began), int64(trace.End), int64(now)}}
 }
