@@ -206,7 +206,7 @@ func (n *node) start(ctx context.Context) error {
 	n.replicas, err = replica.Start(ctx, replica.Options{
 		Self: n.self, Machine: machine, Sizes: replica.UsualSizes, Ledger: n.memory,
 		Rounds: n.rounds, Peers: n.mesh, Doubts: n.mesh.Doubts, Locate: n.locate, ConfigOf: n.configOf, Fatal: n.fatal, Logger: n.logger,
-		ClockDoubt: n.agent.ClockDoubt, ClockLag: n.agent.ClockLag, ClusterTime: n.agent.ClusterTime, LogCrowded: n.log.Crowded, Bystander: n.bystander,
+		ClockDoubt: n.agent.ClockDoubt, ClockLag: n.agent.ClockLag, ClockLead: n.agent.ClockLead, ClusterTime: n.agent.ClusterTime, LogCrowded: n.log.Crowded, Bystander: n.bystander,
 		SlowCall: n.SlowCall,
 		Report: func(r cluster.Report) {
 			aside.note(n.self.Run, r)

@@ -32,7 +32,7 @@ func (app *application) drawLifetimes() (b body) {
 // hearMembers tells a head how its clock differs from the members'. In runs without expiry, they are all wrong together.
 func (d *database) hearMembers(now *store.Now) {
 	if wrong := d.node.clockError(d.now); d.expiring {
-		now.Doubt, now.Lag = max(wrong, 0), max(-wrong, 0)
+		now.Doubt, now.Lag, now.Lead = max(wrong, 0), max(-wrong, 0), max(wrong, 0)
 	}
 }
 

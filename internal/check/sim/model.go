@@ -143,7 +143,7 @@ func (s *modelState) write(id requestID, call *wire.Request, now *store.Now, fre
 		s.applied = with(s.applied, name, s.applied[name]+1)
 	}
 	if outcome.Status != wire.Conflict {
-		keptUntil := now.Wall.Add(now.Lag).UnixMilli() + max(call.Keep, wire.LeastKeep)
+		keptUntil := now.Wall.Add(now.Lag-now.Lead).UnixMilli() + max(call.Keep, wire.LeastKeep)
 		s.setVerdict(id, &verdict{call: call, outcome: outcome, use: use{keptUntil: keptUntil, level: level, earlier: s.lastUse(id)}})
 	}
 	return outcome

@@ -63,9 +63,11 @@ type Agent struct {
 	mirror  mirror
 	clock   atomic.Pointer[feed.Reading]
 	bounds  atomic.Pointer[bounds]
-	silence atomic.Int64
-	trial   trial
-	newMap  wake.Flag
+	// unpassed is a time that most members' clocks have not passed.
+	unpassed atomic.Pointer[feed.Reading]
+	silence  atomic.Int64
+	trial    trial
+	newMap   wake.Flag
 	// layoutDue is raised with each map that may have another cluster.Layout.
 	layoutDue wake.Flag
 	workers   sync.WaitGroup

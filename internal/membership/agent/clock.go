@@ -28,6 +28,14 @@ func (a *Agent) ClockLag(now time.Time) time.Duration {
 	return -1
 }
 
+// ClockLead returns how far, at least, now is ahead of the clocks of most members, and of at least two. So no one wrong clock makes it too large.
+func (a *Agent) ClockLead(now time.Time) time.Duration {
+	if r := a.unpassed.Load(); r != nil {
+		return max(fault.Wall(now).Sub(r.At(now)), 0)
+	}
+	return 0
+}
+
 // bounds enclose the latest time that most members have reached.
 // A node that reaches neither so many nor a leader that does has no floor, and one member's ceiling.
 type bounds struct{ floor, ceiling *feed.Reading }
@@ -66,7 +74,9 @@ func (a *Agent) echoed(l *link, echo *feed.Echo) {
 	if a.firstEcho.IsZero() {
 		a.firstEcho = now
 	}
-	if ceiling := a.agreedLocked(now, func(l *link) *feed.Reading { return l.ceiling }); ceiling != nil {
+	ceilings := a.readingsLocked(func(l *link) *feed.Reading { return l.ceiling })
+	a.unpassed.Store(feed.Unpassed(ceilings, len(a.links), now))
+	if ceiling := feed.Agreed(ceilings, len(a.links), now); ceiling != nil {
 		a.bounds.Store(&bounds{a.agreedLocked(now, func(l *link) *feed.Reading { return l.floor }), ceiling})
 	} else if echo.Most != nil {
 		a.relayed.narrow(echo.Most, now)
@@ -101,13 +111,16 @@ func (a *Agent) askTime(l *link, up *feed.Up) {
 }
 
 func (a *Agent) agreedLocked(now time.Time, of func(*link) *feed.Reading) *feed.Reading {
-	var readings []*feed.Reading
+	return feed.Agreed(a.readingsLocked(of), len(a.links), now)
+}
+
+func (a *Agent) readingsLocked(of func(*link) *feed.Reading) (readings []*feed.Reading) {
 	for _, l := range a.links {
 		if r := of(l); r != nil {
 			readings = append(readings, r)
 		}
 	}
-	return feed.Agreed(readings, len(a.links), now)
+	return readings
 }
 
 func (a *Agent) clocked(l *link, theirs time.Time) {

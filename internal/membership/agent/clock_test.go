@@ -158,3 +158,31 @@ func TestAPingThatWaitedOutAPauseSetsNoClockBack(t *testing.T) {
 		}
 	})
 }
+
+func TestOneWrongMemberCannotPutANodeInTheLead(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, c := range map[string]struct {
+		members int
+		// heard are how far their clocks are ahead of the node's.
+		heard []time.Duration
+		want  time.Duration
+	}{
+		"the only member is behind":      {1, []time.Duration{-day}, 0},
+		"one is behind, and one is away": {3, []time.Duration{-day, 0}, 0},
+		"two are behind":                 {3, []time.Duration{-day, -day}, day},
+		"two are, and one is beside it":  {3, []time.Duration{-day, 0, -day}, day},
+		"two of five are behind":         {5, []time.Duration{-day, -day}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a, links := withMembers([]string{"a", "b", "c", "d", "e"}[:c.members]...)
+				for i, ahead := range c.heard {
+					exchange(a, links[i], ahead, time.Millisecond, time.Millisecond)
+				}
+				if got := a.ClockLead(time.Now()); got > c.want || got < c.want-time.Second {
+					t.Errorf("the lead is %v, not %v", got, c.want)
+				}
+			})
+		})
+	}
+}

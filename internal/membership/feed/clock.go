@@ -20,3 +20,13 @@ func Agreed(readings []*Reading, members int, now time.Time) *Reading {
 	slices.SortFunc(readings, func(a, b *Reading) int { return b.At(now).Compare(a.At(now)) })
 	return readings[members/2]
 }
+
+// Unpassed returns the earliest reading that most of the members, and at least two, have not passed, or nil if too few have given one.
+func Unpassed(readings []*Reading, members int, now time.Time) *Reading {
+	enough := max(members/2+1, 2)
+	if len(readings) < enough {
+		return nil
+	}
+	slices.SortFunc(readings, func(a, b *Reading) int { return a.At(now).Compare(b.At(now)) })
+	return readings[enough-1]
+}

@@ -44,8 +44,8 @@ type Options struct {
 	// ConfigOf is the same for a shard.
 	ConfigOf func(cluster.ShardID) *cluster.Config
 	Report   func(cluster.Report)
-	// ClockDoubt and ClockLag give store.Now its Doubt and Lag. If they are nil, the node's clock is trusted.
-	ClockDoubt, ClockLag func(now time.Time) time.Duration
+	// ClockDoubt, ClockLag and ClockLead give store.Now its Doubt, Lag and Lead. If they are nil, the node's clock is trusted.
+	ClockDoubt, ClockLag, ClockLead func(now time.Time) time.Duration
 	// ClusterTime gives it its Stamp, or zero for some seconds after the node's start. It may be nil.
 	ClusterTime func(now time.Time) time.Time
 	// Doubts is mesh.Mesh.Doubts. It may be nil.

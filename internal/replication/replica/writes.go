@@ -146,6 +146,9 @@ func (r *replica) beginEntry(shortage store.Shortage) store.Now {
 	if lag := r.set.ClockLag; lag != nil {
 		now.Lag = lag(r.wall)
 	}
+	if lead := r.set.ClockLead; lead != nil {
+		now.Lead = lead(r.wall)
+	}
 	if clusterTime := r.set.ClusterTime; clusterTime != nil {
 		now.Stamp = r.set.stamp(clusterTime(r.wall))
 	}

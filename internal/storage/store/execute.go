@@ -34,6 +34,8 @@ type Now struct {
 	Doubt time.Duration
 	// Lag is how far it may be behind them, and negative if that is not known.
 	Lag time.Duration
+	// Lead is how far it is surely ahead, since most members say so, and at least two.
+	Lead time.Duration
 	// Stamp is the cluster's time, read after the calls have arrived, or zero. As a commit's time then lies
 	// between its call and its answer, all that came before any time is a state that the cluster had.
 	Stamp time.Time
@@ -54,6 +56,9 @@ type Now struct {
 func (n *Now) confirmed() ids.Millis {
 	return record.ClockAt(n.Wall) - ids.Millis(n.Doubt.Milliseconds())
 }
+
+// latest is a time that has not yet passed, even if one clock is wrong.
+func (n *Now) latest() ids.Millis { return record.ClockAt(n.Wall.Add(max(n.Lag, 0) - n.Lead)) }
 
 // Proposal is an entry that the head must log next, or else call DropUncommitted. Its payload may be empty,
 // and must not be changed. The zero value is no entry.

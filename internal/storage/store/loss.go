@@ -78,10 +78,10 @@ func (s *Shard) Checked() ids.Millis { return ids.Millis(s.applied.Losses().Unch
 
 func (x *execution) lossSince(since ids.Millis, era cluster.Era) record.Record {
 	last := x.overlay.Meta.Lost
-	l := record.Loss{Before: max(x.shardTime(), last.Before+1), Era: era}
-	if x.now.Stamp.IsZero() {
-		// The shard's time went back with its history, and nothing else has set it right yet.
-		l.Before = max(l.Before, x.clock)
+	// The shard's time counts only while the members are unheard. It may have gone back with its history, or have stayed ahead since clocks were wrong.
+	l := record.Loss{Before: max(x.now.latest(), last.Before+1), Era: era}
+	if x.now.Lag < 0 {
+		l.Before = max(l.Before, x.shardTime())
 	}
 	if x.header.Level < release.Level3 {
 		return &record.Level2Loss{Loss: l}
@@ -92,12 +92,9 @@ func (x *execution) lossSince(since ids.Millis, era cluster.Era) record.Record {
 	return &l
 }
 
-// uncheckedBefore returns the time of a loss that calls must wait for, or zero.
-func (s *Shard) uncheckedBefore(state *record.Meta) ids.Millis {
-	if state.Lost == s.overlay.checked {
-		return 0
-	}
-	return state.Lost.Before
+// isUnchecked reports whether calls must wait for a check.
+func (s *Shard) isUnchecked(state *record.Meta) bool {
+	return state.Lost.Before != 0 && state.Lost != s.overlay.checked
 }
 
 // Unchecked is the message for whatever has to wait.
@@ -111,7 +108,7 @@ var (
 
 // RequireChecked is for a head that is to give a cut or a range.
 func (s *Shard) RequireChecked() error {
-	if !s.applied.LacksLoss(s.lostIn) && s.uncheckedBefore(s.newestMeta()) == 0 || s.Access().LacksRestore() {
+	if !s.applied.LacksLoss(s.lostIn) && !s.isUnchecked(s.newestMeta()) || s.Access().LacksRestore() {
 		return nil
 	}
 	s.overlay.checkWanted = true
@@ -130,7 +127,7 @@ func (s *Shard) Check() record.Check {
 	m, access := &s.applied, s.Access()
 	c := record.Check{Shard: s.ID, Owners: s.ownersIn(m), Lost: m.Lost, Time: m.Time}
 	// Below level 3 no record ends the state, so each head checks for itself.
-	c.Due = m.LacksLoss(s.lostIn) || s.uncheckedBefore(m) != 0 || m.Lost.Before != 0 && m.Level >= release.Level3
+	c.Due = m.LacksLoss(s.lostIn) || s.isUnchecked(m) || m.Lost.Before != 0 && m.Level >= release.Level3
 	c.Open = !m.LacksLoss(s.lostIn) && s.takesCheck(m)
 	c.Refillable = m.Origin.Stage == record.Empty && (access == cluster.Frozen || !s.overlay.checkWanted)
 	return c
@@ -148,7 +145,7 @@ func (x *recordExecution) admitEndOfCheck(e *record.EndOfCheck) (done bool, _ er
 	}
 	x.raiseEdge(e.Edge)
 	// The remnants that were lost would have raised it as they ended.
-	if x.leaveBehind(x.shardTime() + ids.MostAhead); x.header.Level >= release.Level3 {
+	if x.leaveBehind(min(x.shardTime(), x.now.latest()) + ids.MostAhead); x.header.Level >= release.Level3 {
 		if x.logAs(&record.Loss{Era: e.Lost.Era}, 0); e.Gap {
 			x.inheritLoss(e.Lost.Before)
 		}

@@ -1,0 +1,68 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
+)
+
+func TestASlowMemberLetsNoCallPassACheckOrItsGap(t *testing.T) {
+	const behind = 10 * time.Minute
+	b := newBranches(t)
+	b.pays(wire.Applied, "the call", unnamed)
+	b.guest = newOffice(t)
+	b.loseHome(t)
+	// The only other member is down, so the head goes by the slow one.
+	b.home.clock.Doubt, b.home.clock.Stamp = behind, b.home.clock.Wall.Add(-behind)
+	b.tellOfLoss()
+	b.resolves(wire.Retryable, unnamed, 0)
+	job := b.home.Check()
+	if held := (HeldPart{home: []byte("p"), arrived: record.ClockAt(b.home.clock.Wall.Add(behind))}); !held.MayBeLost(job.Homes()) {
+		t.Error("the check does not wait for a hold with a later time")
+	}
+	b.home.commitRecords(job.End(true))
+	b.pays(wire.TooOld, "its retry behind a gap", unnamed)
+}
+
+func TestACallWaitsForTheCheckHoweverLateItBegan(t *testing.T) {
+	b := newBranches(t)
+	b.tellOfLoss()
+	b.wait(time.Hour)
+	resolve := commitAt(b.home.clock.Wall, 1)
+	resolve.Kind = wire.KindResolve
+	b.home.answersWith(wire.Retryable, "a resolve", resolve)
+}
+
+func TestAPastLeapOfTheClocksBarsNoNewCallAfterAGap(t *testing.T) {
+	b := newBranches(t)
+	b.home.clock.Stamp = b.home.clock.Wall.Add(24 * time.Hour)
+	b.home.write(add("other", 1))
+	b.wait(time.Second)
+	b.home.clock.Stamp = b.home.clock.Wall
+	b.tellOfLoss()
+	b.home.commitRecords(new(b.home.Check()).End(true))
+	b.wait(ids.MaxAhead)
+	b.pays(wire.Applied, "a new call", 0)
+}
+
+func TestAHeadsFastClockKeepsNoNameForLonger(t *testing.T) {
+	const day, keep = 24 * time.Hour, 2 * time.Second
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+	first, right := namedAt(r, keep), r.clock
+	r.clock.Wall, r.clock.Doubt, r.clock.Lead = right.Wall.Add(day), day, day
+	if got := r.outcome(namedAt(r, keep)); got.Status != wire.Retryable {
+		t.Errorf("a call whose clock sides with the head's got %+v", got)
+	}
+	r.outcome(first)
+	r.clock = right
+	r.wait(2 * keep)
+	r.sweepAll()
+	if got := r.outcome(namedAt(r, keep)); got.Status != wire.Applied || got.Replay {
+		t.Errorf("a new call after the end got %+v", got)
+	}
+}
