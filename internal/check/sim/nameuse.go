@@ -81,7 +81,7 @@ func (d *database) mayTurnAway(last *verdict, r *wire.Request, now *store.Now, o
 	}
 	over := c.keep != 0 && c.began+max(c.keep, wire.LeastKeep) < d.latestClock()
 	forgotten := c.began < min(d.latestFence, d.latestClock()-time.Hour.Milliseconds())
-	return offered && c != caller{} && (over || forgotten || c.began > surely(now)+ids.MaxAhead.Milliseconds())
+	return offered && c != caller{} && (over || forgotten || c.began >= surely(now)+ids.MaxAhead.Milliseconds())
 }
 
 // waitsOutTrace reports whether a guest may refuse a name that has ended. Behind a gap it does so for a minute.

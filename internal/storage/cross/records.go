@@ -78,7 +78,11 @@ func DecodeLabel(d *wire.Decoder) Label {
 }
 
 // Life is when a call with a named ID began, and a time by which that ends, or zero for never. Any but the zero value needs level 2.
-type Life struct{ Began, End int64 }
+type Life struct {
+	Began, End int64
+	// Lasts says that the trace must stay for good although it has an end, since an undated attempt may come at any time. Older releases ignore it.
+	Lasts bool
+}
 
 // Hold is a guest's part that waits for its home's word.
 type Hold struct {
@@ -115,6 +119,7 @@ type item struct {
 const (
 	followsBit = 1 << iota
 	lifeBit
+	lastsBit
 )
 
 // Append encodes h.
@@ -122,6 +127,9 @@ func (h *Hold) Append(b []byte) []byte {
 	b = appendUvarint(appendVarint(appendUvarint(append(b, h.Name[:]...), h.Voucher), h.Age), h.Room)
 	if b = append(b, 0); h.Follows {
 		b[len(b)-1] = followsBit
+	}
+	if h.Life.Lasts {
+		b[len(b)-1] |= lastsBit
 	}
 	if h.Life != (Life{}) {
 		b[len(b)-1] |= lifeBit
@@ -146,7 +154,7 @@ func (h *Hold) parse(encoded []byte) bool {
 	h.Room = int(min(d.Uvarint(), wire.MaxMessage))
 	flags := d.Byte()
 	if h.Follows, h.Life = flags&followsBit != 0, (Life{}); flags&lifeBit != 0 {
-		h.Life = Life{d.Varint(), d.Varint()}
+		h.Life = Life{d.Varint(), d.Varint(), flags&lastsBit != 0}
 	}
 	h.Partition = DecodePartition(&d)
 	h.Label, h.Uses, h.Effects, h.Notes = DecodeLabel(&d), h.Uses.decode(&d), d.Bytes(), d.Rest()

@@ -146,7 +146,7 @@ func TestTheEndOfAnUndatedUseFreesNoGuestThatIsNewerThanItsHome(t *testing.T) {
 	b.loseHome(t)
 	b.paysUndated(t, time.Minute)
 	b.sweepAfter(2 * time.Minute)
-	knownbug.Shows(t, olderHome, b.paysAgain())
+	check(t, b.paysAgain())
 }
 
 func TestAnUndatedNameIsFreeAfterItsEndInAShardThatHadAGap(t *testing.T) {
@@ -156,11 +156,7 @@ func TestAnUndatedNameIsFreeAfterItsEndInAShardThatHadAGap(t *testing.T) {
 	b.pays(wire.Applied, "the undated use", time.Minute)
 	b.undated = false
 	b.sweepAfter(time.Hour)
-	broken := b.isFree()
-	if broken != nil {
-		b.freeByHand()
-	}
-	knownbug.Shows(t, "an undated name stays barred after a gap", broken)
+	check(t, b.isFree())
 }
 
 // erasesUseFromLevel1 has a home go back to such a use, from a later one, and erase it.
@@ -192,7 +188,7 @@ func TestErasingAUseFromLevel1LiftsNoTraceOfALaterOne(t *testing.T) {
 	t.Run("no loss", func(t *testing.T) {
 		b := newBranches(t)
 		b.erasesUseFromLevel1(t, func(*branches) {})
-		knownbug.Shows(t, olderHome, b.paysAgain())
+		check(t, b.paysAgain())
 	})
 }
 

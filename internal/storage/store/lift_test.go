@@ -206,3 +206,37 @@ func TestTheEndOfAnUndatedUseFreesItsGuestsAndNoLaterOnes(t *testing.T) {
 		check(t, b.paysAgain())
 	})
 }
+
+func TestAnUndatedCallsTraceOutlastsItsEndAndLaterUses(t *testing.T) {
+	for _, usedAgain := range []bool{false, true} {
+		b := newBranches(t)
+		b.undated = true
+		b.pays(wire.Applied, "the undated use", time.Minute)
+		b.sweepAfter(2 * time.Minute)
+		if b.undated = false; usedAgain {
+			b.pays(wire.Applied, "a later use", time.Minute)
+		}
+		b.sweepAfter(24 * time.Hour)
+		b.guest.sweepAll()
+		b.recoverHome(t)
+		b.undated = true
+		b.pays(wire.TooOld, "a late attempt", time.Minute)
+		b.resolves(wire.TooOld, 0, 0)
+		b.undated = false
+		b.pays(wire.Applied, "a new call", time.Minute)
+	}
+}
+
+func TestAGuestRefusesACallWhoseTraceHasGone(t *testing.T) {
+	b := newBranches(t)
+	b.pays(wire.Applied, "the call", time.Minute)
+	b.wait(24 * time.Hour)
+	b.guest.sweepAll()
+	b.loseHome(t)
+	// It asks for no keep, so the older home has no reason to refuse it.
+	b.ahead = startClock.Wall.Sub(b.home.clock.Wall)
+	b.pays(wire.TooOld, "its repeat", 0)
+	if offer := wire.BeginAt(b.home.replies[b.home.tags]); offer != b.home.clock.Wall.UnixMilli() {
+		t.Errorf("a first attempt is offered the beginning %d", offer)
+	}
+}

@@ -14,11 +14,6 @@ func (x *execution) hasNewLoss() bool {
 	return x.overlay.Meta.LacksLoss(x.now.LostIn)
 }
 
-// hasHadLoss reports whether the shard, or a source of its rows, has ever had one. A guest may then come back with a use that it lacks.
-func (x *execution) hasHadLoss() bool {
-	return x.hasNewLoss() || x.overlay.Meta.Carried().LostElsewhere() != 0
-}
-
 // newLoss must be in the first entry with a time, since that replaces the last time which has survived.
 // Messages carry the home's time, so no part of a lost commit is earlier.
 func (x *execution) newLoss() record.Record {

@@ -204,3 +204,36 @@ func TestAnExportOfTheLastReleaseGetsTheRemnantsOfLevel2(t *testing.T) {
 		t.Error("it has no remnant")
 	}
 }
+
+func TestAnErasureLowersNoRemnant(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+	dated, undated := namedAt(r, 0), namedAt(r, 0)
+	undated.Undated = true
+	r.outcome(dated)
+	// An import can bring that outcome beside the remnant of an undated use.
+	earlier := ids.Stamp{}.RemnantAtEnd(record.ClockAt(r.clock.Wall) - 1)
+	r.commitRecords(record.RemnantRow(dated.Partition, dated.Name, earlier))
+	r.beside(r.forgetting(dated.Partition, dated.Name))
+	r.wait(3 * time.Hour)
+	r.sweepAll()
+	undated.Began = r.clock.Wall.UnixMilli()
+	if reply := r.beside(undated); wire.Status(reply[0]) != wire.TooOld {
+		t.Errorf("an attempt of the undated use got %q", reply)
+	}
+}
+
+func TestACallThatIsAMinuteAheadDoesNotRunAfterItsReplayAndAnErasure(t *testing.T) {
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+	first := namedAt(r, 0)
+	r.outcome(first)
+	erasure := r.forgetting(first.Partition, first.Name)
+	erasure.Began = r.clock.Wall.UnixMilli()
+	r.wait(time.Second)
+	fast := namedAt(r, 0)
+	fast.Began += int64(ids.MostAhead)
+	before := r.outcome(fast)
+	r.beside(erasure)
+	if after := r.beside(fast); before.Replay && wire.Status(after[0]) == wire.Applied {
+		t.Error("the call got the first outcome, and then ran")
+	}
+}

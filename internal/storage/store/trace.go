@@ -35,33 +35,50 @@ func (x *callExecution) leaveTrace(held *cross.Hold) {
 	}
 }
 
-// checkTrace turns a part away if this guest has applied one of a call that the home has lost.
-func (x *callExecution) checkTrace(r *request, m *cross.Message) error {
+// checkTrace turns a part away if this guest has applied one of a call that the home has lost. Otherwise it returns the life of the part's own trace.
+func (x *callExecution) checkTrace(r *request, m *cross.Message) (life cross.Life, err error) {
 	if r.Kind == wire.KindRead {
-		return nil
+		return life, nil
 	}
-	trace := request{Request: record.TraceOf(r.Partition, m.Label)}
-	if x.isPastWindow(&trace) {
-		return declined((&wire.Outcome{Status: wire.TooOld, Message: "the request ID has expired in one of the commit's other partitions"}).Append(nil))
-	}
-	verdict, err := x.view.verdict(trace.id())
-	if err == nil && verdict == nil {
-		var copied bool
-		if copied, err = x.hasMarker(&trace, false); copied {
-			err = errCopied
+	var row wire.Value
+	switch trace := (request{Request: record.TraceOf(r.Partition, m.Label)}); {
+	case len(trace.Name) > 0:
+		if row, err = x.view.namedRow(trace.Name); err == nil {
+			err = x.checkNamedTrace(r, m, &row)
 		}
-	}
-	if err != nil {
-		return err
-	}
-	call := r.asCall()
-	past := call.PastTold(ids.Millis(m.Past.Erased), m.Past.JustEnded, ids.Millis(m.Time))
-	if bytes.HasPrefix(verdict, record.TraceVerdict) && (!call.Named || record.TraceIn(&wire.Value{Bytes: verdict}).Bars(&call, past)) {
-		return splitByLoss
+	case x.isPastWindow(&trace):
+		err = tooOld("the request ID has expired in one of the commit's other partitions")
+	default:
+		err = x.checkExpiringTrace(&trace)
 	}
 	// A lost home's Commit may still be on its way to a hold, which has no trace until then.
-	if x.overlay.oldHolds.HasEarlier(x.head, m, x.now.Mono) {
-		return errHeld
+	if err == nil && x.overlay.oldHolds.HasEarlier(x.head, m, x.now.Mono) {
+		err = errHeld
+	}
+	return record.LifeOf(&r.Request, m.Time, &row), err
+}
+
+func (x *callExecution) checkNamedTrace(r *request, m *cross.Message, row *wire.Value) error {
+	call, state := r.asCall(), x.shardState()
+	if record.TraceIn(row).Bars(&call, call.PastTold(ids.Millis(m.Past.Erased), m.Past.JustEnded, ids.Millis(m.Time))) {
+		return splitByLoss
+	} else if call.Dated && call.Began < state.Forgotten() {
+		// Its trace may have gone, and a home with older rows would not know that.
+		return refusalIn(ids.Ruling{Answer: ids.Repeat, Offer: max(ids.Millis(m.Time), state.Forgotten())})
 	}
 	return nil
+}
+
+func (x *callExecution) checkExpiringTrace(trace *request) error {
+	verdict, err := x.view.verdict(trace.id())
+	if bytes.HasPrefix(verdict, record.TraceVerdict) {
+		return splitByLoss
+	} else if err != nil || verdict != nil {
+		return err
+	}
+	copied, err := x.hasMarker(trace, false)
+	if copied {
+		return errCopied
+	}
+	return err
 }

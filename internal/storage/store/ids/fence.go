@@ -43,14 +43,6 @@ func (m Remnant) Join(other Remnant) Remnant {
 	return Remnant{Fence{max(m.Gone, other.Gone), max(m.From, other.From)}, max(m.Until, other.Until), max(m.Erased, other.Erased)}
 }
 
-// WithoutFence returns what an erasure keeps. Its fence replaces the present one, which may have an end that is yet to come.
-func (m Remnant) WithoutFence() Remnant {
-	if m.Erased == 0 {
-		return Remnant{}
-	}
-	return Remnant{Until: Never, Erased: m.Erased}
-}
-
 // Stamp is what the outcome of a named ID says about this use of the name. The zero value
 // stands for an outcome from below level 2, whose attempts may come at any time.
 type Stamp struct {
@@ -65,14 +57,8 @@ type Stamp struct {
 }
 
 // RemnantAtEnd returns what the use leaves when it ends. An attempt that does not tell its age could always run, so then that is for good.
-//
-// The traces of such a call have no end, so this erases them. They have the time of the Prepare, which is not past Made. After
-// a loss they stay, since an earlier use that is lost could not be told from this one.
-func (s Stamp) RemnantAtEnd(end Millis, traced, afterLoss bool) Remnant {
-	switch {
-	case !s.Dated && traced && !afterLoss:
-		return Remnant{Fence{end, max(end, s.Made+1)}, Never, s.latestBeginning(0, end)}
-	case s.NeedsRemnantForGood():
+func (s Stamp) RemnantAtEnd(end Millis) Remnant {
+	if s.NeedsRemnantForGood() {
 		return Remnant{Fence: Fence{end, end}, Until: Never}
 	}
 	return Remnant{Fence: Fence{end, end}, Until: end + max(s.Keep, RemnantLife)}
@@ -81,27 +67,19 @@ func (s Stamp) RemnantAtEnd(end Millis, traced, afterLoss bool) Remnant {
 // RemnantAtErasure returns what the use leaves when an operator erases it, at a time, behind the fence of an Erasure.
 // Its ID may have had an end, and have been past that.
 //
-// An outcome without a stamp has no time, so after a loss it erases no trace. That could be of a later use which is lost.
-func (s Stamp) RemnantAtErasure(m Remnant, traced, afterLoss bool, end, now Millis) Remnant {
+// An outcome without a stamp has no time, so it erases no trace. That could be of a later use, which the home lacks.
+func (s Stamp) RemnantAtErasure(m Remnant, traced bool, end, now Millis) Remnant {
 	if traced || s.NeedsRemnantForGood() {
 		m.Until = Never
 	}
-	// After a use that left traces without an end, erasing any later one frees the name.
-	if (traced || s.AfterUndated) && (s.Made != 0 || !afterLoss) {
-		m.Erased = min(s.latestBeginning(MostAhead, m.From), m.From)
+	// An undated use may have left traces without an end under release 0.8.0. Erasing any later one frees the name.
+	if (traced || s.AfterUndated) && s.Made != 0 {
+		m.Erased = min(s.Made+MostAhead+1, m.From)
 	}
 	if end != 0 && end <= now {
 		m.Erased = min(m.Erased, end)
 	}
 	return m
-}
-
-// latestBeginning returns a time past that in the use's traces. An outcome without a stamp has only the time at which it went.
-func (s Stamp) latestBeginning(ahead, went Millis) Millis {
-	if s.Made == 0 {
-		return went
-	}
-	return s.Made + ahead + 1
 }
 
 // NeedsRemnantForGood reports whether a call with this name may have attempts that do not tell their age.

@@ -193,7 +193,7 @@ func judgeRepeat(c *Call, s *State) (ruling Ruling) {
 		ruling.Answer = Replay
 	}
 	// The next attempt of a call from past the ID's end would pass for a new call. In a frozen shard the end itself moves to the thaw.
-	if c.BeginsAfter(o.End) && c.Began >= s.Remnant.Passes() && c.Began <= s.Time+MostAhead && !(s.Frozen && c.Began <= s.Time) {
+	if c.BeginsAfter(o.End) && c.Began >= s.Remnant.Passes() && c.Began <= s.Time+MostAhead && ruling.Answer != Ahead && !(s.Frozen && c.Began <= s.Time) {
 		ruling.Remnant = c.RemnantAfter(o.End)
 	}
 	return ruling
@@ -204,7 +204,8 @@ func (f Fence) judge(c *Call, at, now Millis) Ruling {
 	switch offer := max(now, f.Passes()); {
 	case c.Began < f.Gone:
 		return Ruling{Answer: Repeat}
-	case c.Began > now+MostAhead:
+	// An erasure in this millisecond would let a call that is exactly MostAhead pass, unless the outcome is from this millisecond too.
+	case c.Began > now+MostAhead, c.Began == now+MostAhead && at < now:
 		return Ruling{Answer: Ahead, Offer: offer}
 	case c.Began < f.From, c.Keep != 0 && c.Began+max(c.Keep, wire.LeastKeep) < at:
 		return Ruling{Answer: Repeat, Offer: offer}
@@ -212,10 +213,14 @@ func (f Fence) judge(c *Call, at, now Millis) Ruling {
 	return Ruling{Answer: Run}
 }
 
-// Fence returns that of a name without an outcome. No remnant goes within RemnantLife of its fence, so Earliest counts only up to then.
+// Fence returns that of a name without an outcome.
 func (s *State) Fence() Fence {
-	return Fence{s.Remnant.Gone, max(s.Remnant.From, min(s.Earliest, s.Time-RemnantLife))}
+	return Fence{s.Remnant.Gone, max(s.Remnant.From, s.Forgotten())}
 }
+
+// Forgotten returns when a call must have begun for no remnant or trace to have gone that would turn it away. None goes within
+// RemnantLife of that, so Earliest counts only up to then.
+func (s *State) Forgotten() Millis { return min(s.Earliest, s.Time-RemnantLife) }
 
 // CancelsFrom returns when a call must have begun, by any clock that a shard accepts, to be told that it never ran. Runs are
 // barred for a minute less, since that minute would stop every trade. The guests' traces stop a fast clock's repeat with the same guests.

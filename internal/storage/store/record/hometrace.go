@@ -47,8 +47,8 @@ func (p *GuestPart) Adoption(answer *wire.Outcome, lostAt ids.Millis, window tim
 	}
 	life, guestTime := cross.Life{Began: answer.Counters[0], End: answer.Counters[1]}, lostAt
 	// Release 0.8.0 tells only the first two.
-	if len(answer.Counters) > 2 {
-		guestTime = ids.Millis(answer.Counters[2])
+	if len(answer.Counters) > 3 {
+		guestTime, life.Lasts = ids.Millis(answer.Counters[2]), answer.Counters[3] == 0
 	}
 	if life.Began == 0 && p.Applied+ids.RemnantLife < guestTime {
 		return nil
@@ -62,5 +62,5 @@ func (p *GuestPart) Adoption(answer *wire.Outcome, lostAt ids.Millis, window tim
 // TraceAnswer returns the answer to a Question, from the row and the time of the guest's shard.
 func TraceAnswer(row *wire.Value, now ids.Millis) *wire.Outcome {
 	trace := TraceIn(row)
-	return &wire.Outcome{Status: wire.Applied, Counters: []int64{int64(trace.Began), int64(trace.End), int64(now)}}
+	return &wire.Outcome{Status: wire.Applied, Counters: []int64{int64(trace.Began), int64(trace.End), int64(now), int64(row.Deadline)}}
 }

@@ -36,14 +36,17 @@ func TraceOf(guest []byte, label cross.Label) wire.Request {
 	return trace
 }
 
-// LifeOf is for a part that its home has sent at a time. The home records the ID within seconds of that.
-func LifeOf(r *wire.Request, sent int64) (life cross.Life) {
+// LifeOf is for a part that its home has sent at a time. The home records the ID within seconds of that. replaces is the row of the name's last trace.
+func LifeOf(r *wire.Request, sent int64, replaces *wire.Value) (life cross.Life) {
 	if len(r.Name) == 0 {
 		return life
-	} else if r.Undated || r.Began == 0 {
-		return cross.Life{Began: max(sent, 1)}
 	}
-	if life.Began = r.Began; r.Keep != 0 {
+	undated := r.Undated || r.Began == 0
+	if life.Began = r.Began; undated {
+		life.Began = max(sent, 1)
+	}
+	if r.Keep != 0 {
+		life.Lasts = undated || replaces.Bytes != nil && replaces.Deadline == 0
 		life.End = sent + max(r.Keep, wire.LeastKeep) + int64(ids.MostAhead)
 	}
 	return life
@@ -60,7 +63,7 @@ func LifeIn(held *cross.Hold) cross.Life {
 // NamedTrace returns the row that a guest keeps for the named ID of a call with this life.
 func NamedTrace(life cross.Life) wire.Value {
 	value := wire.Value{Kind: wire.Bytes, Bytes: appendUvarints(bytes.Clone(TraceVerdict), uint64(life.Began), uint64(life.End))}
-	if life.End != 0 {
+	if life.End != 0 && !life.Lasts {
 		value.Deadline = min(wire.Deadline(life.End+max(life.End-life.Began, int64(ids.RemnantLife))), wire.MaxDeadline)
 	}
 	return value
