@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
@@ -16,7 +17,7 @@ func (x *callExecution) adoptFence(r *request, row *wire.Value) error {
 	if latest := x.shardTime() + ids.MostAhead; lost > latest || copied > latest+1 && bytes.Equal(r.Name, record.MarkerName(r.Partition, nil)) {
 		return record.ErrAhead
 	}
-	if err := x.checkWritable(r); err != nil && (!x.servesCheck(r) || x.now.Shortage.bars(r)) {
+	if err := x.checkWritable(r); err != nil && (!x.servesCheck(r) || x.now.Shortage.State == cluster.DiskExhausted) {
 		return err
 	}
 	x.leaveBehind(lost)

@@ -124,13 +124,12 @@ func (s *Shard) Check() record.Check {
 	// Below level 3 no record ends the state, so each head checks for itself.
 	c.Due = m.LacksLoss(s.lostIn) || s.isUnchecked(m) || m.Lost.Before != 0 && m.Level >= release.Level3
 	c.Open = !m.LacksLoss(s.lostIn) && s.takesCheck(m)
-	c.Refillable = m.Origin.Stage == record.Empty && (access == cluster.Frozen || !s.overlay.checkWanted)
+	c.Refillable = m.Origin.Stage == record.Empty && (access.IsFrozen() || !s.overlay.checkWanted)
 	return c
 }
 
 func (s *Shard) takesCheck(state *record.Meta) bool {
-	access := s.accessIn(state)
-	return (access == cluster.Unrestricted || access == cluster.Frozen) && !s.inDoubt(state)
+	return !s.accessIn(state).LacksRestore() && !s.inDoubt(state)
 }
 
 func (x *recordExecution) admitEndOfCheck(e *record.EndOfCheck) (done bool, _ error) {
@@ -150,7 +149,7 @@ func (x *recordExecution) admitEndOfCheck(e *record.EndOfCheck) (done bool, _ er
 	return true, nil
 }
 
-// servesCheck reports whether a call is one of the job's. Neither a lock nor a freeze stops those, or no backup could be taken.
+// servesCheck reports whether a call is one of the job's. No lock, freeze, promotion or full disk stops those, or no backup could be taken.
 func (s *Shard) servesCheck(r *request) bool {
 	state := &s.overlay.Meta
 	return r.Kind == wire.KindReadTrace ||

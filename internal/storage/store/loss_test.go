@@ -319,3 +319,25 @@ func TestNoClockMakesACheckDropAnExpiringID(t *testing.T) {
 		b.resolves(wire.TooOld, unnamed, 0)
 	}
 }
+
+func TestNoPromotionAndNoFullDiskStopsACheck(t *testing.T) {
+	for name, hinder := range map[string]func(*office){
+		"ceded": func(o *office) {
+			o.commitRecords(&record.Switch{Kind: record.NoteCessions, Cessions: cluster.Cessions{}.With(cluster.Cession{Promotion: 1})})
+		},
+		"full": func(o *office) { o.clock.Shortage.State = cluster.DiskOverfull },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBranches(t)
+			b.pays(wire.Applied, "the call", 0)
+			b.loseHome(t)
+			b.tellOfLoss()
+			hinder(b.home)
+			hinder(b.guest)
+			if adopted := b.check(); adopted != 1 {
+				t.Errorf("the check has brought %d traces", adopted)
+			}
+			check(t, b.home.RequireChecked())
+		})
+	}
+}
