@@ -14,8 +14,6 @@ func TestTheSeedsOfOpenBugs(t *testing.T) {
 		seed    uint64
 		failure string
 	}{
-		"an erasure replaces a later fence":        {770015922, "the call is from before its ID went"},
-		"a guest refuses a name that has ended":    {770013859, "the call is in time"},
 		"an alarm is false after an older release": {770015574, "has a false alarm"},
 	} {
 		t.Run(bug, func(t *testing.T) {

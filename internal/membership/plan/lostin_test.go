@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/release"
 )
 
@@ -41,5 +42,26 @@ func TestAHeadIsToldOfALossAfterEveryForcedRecoveryAndNoOther(t *testing.T) {
 		w.await(time.Minute, "an open chain", func() bool { return w.config(0).Open })
 		c := w.config(0)
 		w.want((c.LostIn != 0) == (way != "return"), "after %s the era is %d, and that of the loss %d", way, c.Era, c.LostIn)
+	}
+}
+
+func TestOnlyALossThatIsAcceptedAfterARebuildMayHaveForked(t *testing.T) {
+	for _, accepted := range []bool{false, true} {
+		w := newWorld(t, 3, 3, 1, Options{})
+		chain := w.chain(0)
+		w.rememberChain()
+		attestation := Attestation{Nodes: 3}
+		if accepted {
+			w.kill(chain[2])
+			attestation.Stopped = []cluster.NodeName{chain[2].Node}
+		}
+		w.loseService()
+		w.rebuild(attestation)
+		if w.run(20 * time.Second); accepted {
+			w.commit(w.planner.Commands.AcceptLoss(0))
+		}
+		w.await(time.Minute, "the shard opens", func() bool { return w.config(0).Open })
+		c := w.config(0)
+		w.want(c.LostIn != 0 && (c.ForkedIn == c.LostIn) == accepted, "the loss is of era %d, and the fork of %d", c.LostIn, c.ForkedIn)
 	}
 }

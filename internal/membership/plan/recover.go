@@ -101,6 +101,9 @@ func (j *recoverer) recover(s *shard) {
 		if r.AcceptLoss || t.forced {
 			r.Config.LostIn = r.Config.Era
 		}
+		if r.AcceptLoss && r.Rebuilt {
+			r.Config.ForkedIn = r.Config.Era
+		}
 	})
 	if t.forced || !t.survivor {
 		j.noteResumed(s)

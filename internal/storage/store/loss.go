@@ -15,8 +15,11 @@ func (x *execution) hasNewLoss() bool {
 }
 
 // newLoss must be in the first entry with a time, since that replaces the last time which has survived.
-// Messages carry the home's time, so no part of a lost commit is earlier.
+// Messages carry the home's time, so no part of a lost commit is earlier, unless that was of another history.
 func (x *execution) newLoss() record.Record {
+	if x.forkedIn > x.overlay.Meta.Lost.Era {
+		return x.lossSince(record.WholeHistory, x.now.LostIn)
+	}
 	return x.lossSince(max(x.overlay.Meta.Time, record.WholeHistory), x.now.LostIn)
 }
 

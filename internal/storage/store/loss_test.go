@@ -323,7 +323,7 @@ func TestNoClockMakesACheckDropAnExpiringID(t *testing.T) {
 func TestNoPromotionAndNoFullDiskStopsACheck(t *testing.T) {
 	for name, hinder := range map[string]func(*office){
 		"ceded": func(o *office) {
-			o.commitRecords(&record.Switch{Kind: record.NoteCessions, Cessions: cluster.Cessions{}.With(cluster.Cession{Promotion: 1})})
+			o.commitRecords(&record.Switch{Kind: record.NoteCessions, Cessions: cluster.Cessions{{To: "heir"}}})
 		},
 		"full": func(o *office) { o.clock.Shortage.State = cluster.DiskOverfull },
 	} {
@@ -340,4 +340,17 @@ func TestNoPromotionAndNoFullDiskStopsACheck(t *testing.T) {
 			check(t, b.home.RequireChecked())
 		})
 	}
+}
+
+func TestACheckFindsTheCommitsOfAHistoryThatWasGivenUp(t *testing.T) {
+	b := newBranches(t)
+	b.pays(wire.Applied, "a call in one history", 0)
+	b.loseHome(t)
+	b.home.write(add("a later write in the other", 1))
+	b.wait(time.Second)
+	b.home.clock.LostIn = 1
+	b.home.Configure(&cluster.Config{LostIn: 1, ForkedIn: 1})
+	b.home.write(add("other", 1))
+	b.check()
+	b.resolves(wire.TooOld, 0, 0)
 }

@@ -62,7 +62,7 @@ func (s *Shard) Configure(c *cluster.Config) {
 	if c.Doubt != s.doubt {
 		s.mover.survey = nil
 	}
-	s.doubt, s.shardCount, s.lostIn, s.mover.stirred = c.Doubt, c.Count, c.LostIn, true
+	s.doubt, s.shardCount, s.lostIn, s.forkedIn, s.mover.stirred = c.Doubt, c.Count, c.LostIn, c.ForkedIn, true
 	if s.spellKnown, s.recordedSpell = c.Spell.Moving(), 0; c.SpellIn == c.Epoch {
 		s.recordedSpell = c.Spell
 	}

@@ -37,6 +37,8 @@ type Config struct {
 	Era Era `json:"era,omitzero"`
 	// LostIn is the last era that began with a forced recovery, from level 2 on.
 	LostIn Era `json:"lost_in,omitzero"`
+	// ForkedIn is the last of those in which another history may have been given up. Its commits can be older than the last one that has survived.
+	ForkedIn Era `json:"forked_in,omitzero"`
 	// Origin is the epoch from which heads count the versions that they skip, or zero before any rebuild.
 	Origin Epoch `json:"origin,omitzero"`
 	// Switches is the most freezes and thaws that a head has shown, or zero if that is not known. LastFrozen says
