@@ -61,15 +61,24 @@ func TestWithNoFeedOnlyPartsAreKept(t *testing.T) {
 	wantParts(o.replica, changes.Oldest, changes.Served, 2)
 }
 
-func TestTurningTheFeedOnKeepsTheParts(t *testing.T) {
+// officeWithEarlyParts has two parts in a table, and a feed that was turned on two hours later.
+func officeWithEarlyParts(t *testing.T) *office {
 	o := newOffice(t)
 	o.payAmongTrades()
+	o.settleFeed(func(milestones []feed.Milestone) bool { return len(milestones) == 1 })
 	o.idleFor(2 * time.Hour)
 	o.commitRecords(&record.SetFeed{Settings: hourOfFeed})
+	return o
+}
+
+func TestTurningTheFeedOnKeepsTheParts(t *testing.T) {
+	o := officeWithEarlyParts(t)
+	o.idleFor(2 * time.Hour)
+	wantParts(o.replica, 1, changes.Served, 2)
 	o.payAmongTrades()
 	o.chill()
-	o.settleFeed(func(milestones []feed.Milestone) bool { return len(milestones) > 0 })
-	o.idleFor(2 * time.Hour)
+	o.settleFeed(func(milestones []feed.Milestone) bool { return len(milestones) > 1 })
+	o.idleFor(hourOfFeed.Keep)
 	wantParts(o.replica, 1, changes.Served, 4)
 	c := consumerFrom(changes.Oldest)
 	if status := c.catchUp(o.replica); status != changes.Served || len(c.records) != 4 || consumerFrom(1).catchUp(o.replica) != changes.TooOld {
@@ -77,6 +86,21 @@ func TestTurningTheFeedOnKeepsTheParts(t *testing.T) {
 	}
 	o.idleFor(73 * time.Hour)
 	wantParts(o.replica, 1, changes.TooOld, 0)
+}
+
+func TestEarlyPartsDoNotKeepLaterRecordsPastTheirTime(t *testing.T) {
+	o := officeWithEarlyParts(t)
+	o.pass(time.Second)
+	since := o.clock.Wall.UnixMilli()
+	o.begin("home", put("address", []byte("7 Secret Street")))
+	o.settleFeed(func(milestones []feed.Milestone) bool { return len(milestones) > 1 })
+	o.idleFor(hourOfFeed.Keep + 2*time.Minute)
+	if status := consumerFrom(since).catchUp(o.replica); status != changes.TooOld {
+		t.Errorf("a record that is past its time is %v", status)
+	}
+	o.settleFeed(func(milestones []feed.Milestone) bool { return len(milestones) == 0 })
+	o.payAmongTrades()
+	wantParts(o.replica, changes.Oldest, changes.Served, 2)
 }
 
 func TestKeptPartsGiveWayToTimeAndToAFullDisk(t *testing.T) {

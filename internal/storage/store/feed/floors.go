@@ -62,8 +62,8 @@ func (s *State) Oldest(milestones []Milestone, now int64) Floors {
 // later, so unless the disk is full it gives up at most a quarter at a time, beside what those seconds have brought.
 func (s *State) Due(milestones []Milestone, now int64, room Room) (due Floors, pressed bool) {
 	kept, since := s.kept(), s.keptSince(now)
-	if records, values := s.Held(milestones); s.Began != (Floors{}) && records+values <= partsKept.Size {
-		// The parts from before the feed keep their own time and space, and no later record can go before them.
+	if s.Began != (Floors{}) && !slices.ContainsFunc(milestones, func(m Milestone) bool { return m.Version > s.Began.Records && m.Time < since }) {
+		// The parts from before the feed keep their own time until a later record is due, which cannot go without them.
 		since = min(since, now-partsKept.Keep.Milliseconds())
 	}
 	needed := int64(changes.Now)
