@@ -40,8 +40,10 @@ func (f Files) Connections() int { return int(f) / 2 }
 // Tables is how many of the databases' tables may be open for reading.
 func (f Files) Tables() int { return int(f) / 8 }
 
+const mostScans = 64
+
 // Scans is how many checkpoints may be read at once. Each is a database.
-func (f Files) Scans() int { return min(max(int(f)/128, 1), 64) }
+func (f Files) Scans() int { return min(max(int(f)/128, 1), mostScans) }
 
 // Questions is how many connections to other processes one request may cause.
 func (f Files) Questions() int { return max(int(f)/16, 1) }

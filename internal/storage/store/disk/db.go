@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/files/durable"
+	"example.com/catena/internal/base/files/quota"
 	"example.com/catena/internal/base/memory/ledger"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/spares"
@@ -72,6 +73,8 @@ type Shared struct {
 
 	flushes, merges, reclaiming, surveys *background.Class
 	slots                                *slots
+	// checkpoints are those being made. Each has several files open, and all shards make theirs together.
+	checkpoints quota.Turns
 }
 
 // Sizes are a node's limits, in bytes.
@@ -89,7 +92,7 @@ func NewShared(fs vfs.FS, sizes Sizes, scheduler *background.Scheduler, flushes 
 		fs: checkedFS{fs, fatal}, logger: logger, fatal: fatal,
 		blocks: pebble.NewCache(sizes.Blocks), files: pebble.NewFileCache(4, openFiles), lookups: lookup.NewMemory(sizes.Lookups),
 		baseSize: min(max(sizes.Tables/4*3, 16<<20), 256<<20),
-		flushes:  flushes, slots: slots, largestFile: func() int64 { return 0 },
+		flushes:  flushes, slots: slots, checkpoints: quota.NewTurns(), largestFile: func() int64 { return 0 },
 		merges: scheduler.NewClass(slots.mergesNeed), reclaiming: scheduler.NewClass(slots.reclaimingNeed), surveys: scheduler.NewClass(slots.surveysNeed),
 	}
 }
@@ -239,7 +242,9 @@ func (d *DB) Close() error {
 }
 
 // Checkpoint makes a copy of the database in a new folder, mostly of hard links.
-func (d *DB) Checkpoint(dir string) error { return blameContent(d.db.Checkpoint(dir)) }
+func (d *DB) Checkpoint(dir string) error {
+	return d.shared.checkpoints.Take(d.open, func() error { return blameContent(d.db.Checkpoint(dir)) })
+}
 
 // Verify checks every checksum in one file of a checkpoint.
 func (s *Shared) Verify(path string) error {

@@ -58,9 +58,11 @@ func (d *Database) startChecksum(at cluster.Position) {
 		defer cancel()
 		c := Checksum{At: at, Err: err}
 		if c.Err == nil {
-			c.Err = d.readCheckpoint(dir, at, func(content scanner, m record.Meta) (err error) {
-				c.Sum, err = d.digest(ctx, content, &m)
-				return err
+			c.Err = e.checksums.Take(ctx, func() error {
+				return d.readCheckpoint(dir, at, func(content scanner, m record.Meta) (err error) {
+					c.Sum, err = d.digest(ctx, content, &m)
+					return err
+				})
 			})
 		}
 		if err := errors.Join(c.Err, d.backing.discard(dir)); err != nil {

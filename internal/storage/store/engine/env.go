@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/catena/internal/base/cpu/cores"
+	"example.com/catena/internal/base/files/quota"
 	"example.com/catena/internal/base/memory/ledger"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/background"
@@ -83,8 +84,10 @@ type Env struct {
 	pruneSlot *semaphore.Weighted
 	// upgradeSlot is held by the one database that is moving values to packs.
 	upgradeSlot *semaphore.Weighted
-	flushCost   flushCost
-	Classes     classes
+	// checksums are those that have their checkpoints open.
+	checksums quota.Turns
+	flushCost flushCost
+	Classes   classes
 }
 
 // NewEnv divides the budget. Five eighths go to the tables, and a quarter to the
@@ -127,9 +130,10 @@ func NewEnv(o Options) (*Env, error) {
 	e.Disk.LimitMerges(o.MayMerge)
 	e.Disk.ChargeMerges(&e.Ledger.Merges)
 	e.Disk.Reuse(o.Spares)
-	e.fetchers = startWorkers(fetchWorkers)
+	e.fetchers, e.checksums = startWorkers(fetchWorkers), quota.NewTurns()
 	e.flushSlots.free = max(2, cores.Count())
-	e.flushSlot, e.upgradeSlot, e.pruneSlot = semaphore.NewWeighted(1), semaphore.NewWeighted(1), semaphore.NewWeighted(1)
+	e.flushSlot, e.upgradeSlot = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
+	e.pruneSlot = semaphore.NewWeighted(1)
 	return e, nil
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/base/files/quota"
 	"example.com/catena/internal/base/memory/ledger"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
@@ -31,7 +32,7 @@ type Medium interface {
 
 // NewMediumEnv returns an Env whose tenants have a Medium each. It has no budget, and needs no Close.
 func NewMediumEnv(pool *arena.Pool, l *ledger.Ledger, fatal func(error)) *Env {
-	e := &Env{FS: vfs.NewMem(), Ledger: l, Pool: pool, fatal: fatal, logger: slog.New(slog.DiscardHandler)}
+	e := &Env{FS: vfs.NewMem(), Ledger: l, Pool: pool, checksums: quota.NewTurns(), fatal: fatal, logger: slog.New(slog.DiscardHandler)}
 	e.Memory.Limit, e.Memory.ledger, e.Memory.lookups = arena.MaxBytes, l, new(lookup.Memory)
 	return e
 }
