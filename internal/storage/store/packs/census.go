@@ -20,6 +20,8 @@ const (
 	deadProbes = 4
 	// A smaller pack gets fewer, but at least as many as one of this size.
 	smallPack = FullPack * 3 / 8
+	// A database gets at least as many as leastProbed full packs, or chance could hide as much waste again as is allowed.
+	leastProbed = 8
 	// lookUpCost is how many bytes of copying the look-up of a row counts as.
 	lookUpCost = 2 << 10
 )
@@ -149,23 +151,27 @@ func unlisted(fileSize int64, items []item) int64 {
 // clean looks up every value of some packs, and rewrites them unless their probes promised much more waste than they have.
 func (n *census) clean(ctx context.Context, from, to int, shared *Shared) error {
 	promised := wasteShare(n.usage[from:to])
-	var kept []item
-	for i := from; i < to; i++ {
-		live, err := n.survey(ctx, i, true)
-		if err != nil {
-			return err
-		}
-		kept = append(kept, live...)
-	}
-	if wasteShare(n.usage[from:to]) < promised*3/4 {
-		return nil
+	kept, err := n.surveyWhole(ctx, from, to)
+	if err != nil || wasteShare(n.usage[from:to]) < promised*3/4 {
+		return err
 	}
 	_, waste := total(n.usage[from:to])
-	err := n.rewrite(ctx, from, to, kept, shared.class)
-	if err == nil {
+	if err = n.rewrite(ctx, from, to, kept, shared.class); err == nil {
 		shared.brake.freed(waste)
 	}
 	return err
+}
+
+// surveyWhole returns all live values of some packs.
+func (n *census) surveyWhole(ctx context.Context, from, to int) (kept []item, _ error) {
+	for i := from; i < to; i++ {
+		live, err := n.survey(ctx, i, true)
+		if err != nil {
+			return nil, err
+		}
+		kept = append(kept, live...)
+	}
+	return kept, nil
 }
 
 // survey looks up all values of a pack, or a sample, and returns those that are alive.
@@ -189,7 +195,7 @@ func (n *census) survey(ctx context.Context, i int, all bool) ([]item, error) {
 }
 
 func (n *census) probesIn(fileSize int64) int {
-	return n.probes * int(min(max(fileSize, smallPack), FullPack)) / FullPack
+	return max(n.probes*int(min(max(fileSize, smallPack), FullPack))/FullPack, n.probes*leastProbed/len(n.packs))
 }
 
 // remember takes a pack's probes and witnesses from its live values, or from a sample of them.

@@ -41,6 +41,13 @@ func wasteShare(packs []usage) float64 {
 	return float64(waste) / float64(live+waste+1)
 }
 
+// copyingFor returns the bytes that must be copied to free so many from packs like these.
+// Near the tight limit of a full disk that is many times as much.
+func copyingFor(debt int64, packs []usage) int64 {
+	live, waste := total(packs)
+	return int64(float64(debt) * max(float64(live)/float64(waste+1), 1))
+}
+
 // choose returns the adjacent packs that are most worth rewriting as one, or none if that would save nothing.
 //
 // Young values die soon, so a young pack's live bytes would be copied in vain,

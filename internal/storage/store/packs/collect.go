@@ -47,8 +47,8 @@ type Collector struct {
 
 	// collecting is held from a census to the last rewrite that relies on it, and guards what follows.
 	collecting sync.Mutex
-	// live and debt are this database's parts of those in shared.
-	live, debt int64
+	// live, debt, copying and keptBytes are this database's parts of those in shared.
+	live, debt, copying, keptBytes int64
 	// census is nil if the next has to be taken anew. wasteInLive is the limit that it was taken for.
 	census      *census
 	wasteInLive int64
@@ -95,15 +95,12 @@ func (c *Collector) keptAbove() wire.Version { return c.kept.Load().Above }
 func (c *Collector) keeps(name []byte) bool { return c.kept.Load().Has(name) }
 
 // released returns the bytes of the packs that the last census had to leave out, and the next need not.
-func (c *Collector) released() (bytes int64, _ error) {
+func (c *Collector) released() (int64, error) {
 	if c.keptAbove() <= c.through {
 		return 0, nil
 	}
 	tables, err := packsBetween(c.db, c.through+1, c.keptAbove())
-	for _, t := range tables {
-		bytes += t.Size
-	}
-	return bytes, err
+	return bytesOf(tables), err
 }
 
 // Run collects until ctx ends or the database fails.
@@ -121,6 +118,9 @@ func (c *Collector) Run(ctx context.Context) error {
 		due, err := c.due(ctx, flushed)
 		if due && err == nil {
 			err = c.collect(ctx)
+		}
+		if err == nil {
+			err = c.joinKept(ctx)
 		}
 		if err != nil {
 			return err
@@ -222,13 +222,14 @@ func (c *Collector) act(ctx context.Context, n *census) (done bool, err error) {
 			from, to = choose(n.usage)
 		}
 		if from == to {
-			c.enter(live, 0)
+			c.enter(live, 0, 0)
 			c.witnesses = n.witnesses()
 			// What has died unseen may have waited for the debt.
 			died, err := c.died(ctx)
 			return died <= c.tolerance(), err
 		}
-		c.enter(live, waste-live/limit)
+		debt := waste - live/limit
+		c.enter(live, debt, copyingFor(debt, n.usage[from:to]))
 		clean := func() error { return n.clean(ctx, from, to, c.shared) }
 		if err := c.shared.withMemory(ctx, n.memoryToClean(from, to), clean); err != nil || c.outdatedBy(0) {
 			return false, err
@@ -236,16 +237,18 @@ func (c *Collector) act(ctx context.Context, n *census) (done bool, err error) {
 	}
 }
 
-func (c *Collector) enter(live, debt int64) {
+func (c *Collector) enter(live, debt, copying int64) {
 	c.shared.live.Add(live - c.live)
 	c.shared.debt.Add(debt - c.debt)
-	c.live, c.debt = live, debt
+	c.shared.copying.Add(copying - c.copying)
+	c.live, c.debt, c.copying = live, debt, copying
 }
 
 // leave also has the next Run begin with a census.
 func (c *Collector) leave() {
 	c.collecting.Lock()
 	defer c.collecting.Unlock()
-	c.enter(0, 0)
+	c.enter(0, 0, 0)
+	c.enterKept(0)
 	c.census = nil
 }

@@ -1,11 +1,14 @@
 package packs
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -32,6 +35,8 @@ type savesDB struct {
 	version wire.Version
 	// reads counts those of all files.
 	reads *atomic.Int64
+	// cramp makes the disk nearly full.
+	cramp func()
 }
 
 func newSavesDB(t *testing.T) *savesDB {
@@ -45,11 +50,13 @@ func newSavesDB(t *testing.T) *savesDB {
 	}))
 	shared := disk.NewShared(counted, sizes, scheduler, scheduler.NewClass(background.Steady(1e12)), slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
 	t.Cleanup(shared.Close)
+	var cramped atomic.Bool
+	shared.LimitMerges(func(int64) bool { return !cramped.Load() })
 	db, err := shared.Open("db", disk.Create, func(err error) { t.Error(err) })
 	must(t, err)
 	t.Cleanup(func() { must(t, db.Close()) })
 	latest := NewLatest(NewShared(scheduler, ledger.New(16<<20)))
-	return &savesDB{Collector: NewCollector(db, latest, Kept{Above: 1 << 62}), t: t, writer: Writer{latest: latest}, reads: reads}
+	return &savesDB{Collector: NewCollector(db, latest, Kept{Above: 1 << 62}), t: t, writer: Writer{latest: latest}, reads: reads, cramp: func() { cramped.Store(true) }}
 }
 
 func rowOf(player int) []byte { return fmt.Appendf(nil, "d%05d", player) }
@@ -195,5 +202,87 @@ func TestARewriteKeepsEveryLiveSaveAndNotJustTheProbed(t *testing.T) {
 	}
 	if after := s.size(); after >= before {
 		t.Errorf("the packs have %d bytes, and had %d", after, before)
+	}
+}
+
+// sixthDead has eight packs, in each of which every sixth save is deleted, on a disk that is nearly full.
+func sixthDead(t *testing.T) (_ *savesDB, dead int64) {
+	const inPack, players = 100, 800
+	s := newSavesDB(t)
+	for first := 0; first < players; first += inPack {
+		s.save(first, first+inPack, 1)
+	}
+	must(t, s.db.Write(func(b *disk.Batch) error {
+		for player := 0; player < players; player += 6 {
+			must(t, b.Delete(rowOf(player)))
+			dead += saveSize
+		}
+		return nil
+	}))
+	s.latest.Close()
+	s.cramp()
+	return s, dead
+}
+
+func TestNoCensusOfAFewPacksMissesMuchOfTheirWaste(t *testing.T) {
+	s, dead := sixthDead(t)
+	for range 200 {
+		n := newCensus(s.db, s.latest, s.limit(), s.keeps)
+		must(t, n.update(t.Context(), s.keptAbove()))
+		var found int64
+		for _, u := range n.usage {
+			found += u.dead
+		}
+		// That is seven standard deviations.
+		if found < dead*7/10 {
+			t.Fatalf("a census has found %d of %d dead bytes", found, dead)
+		}
+	}
+}
+
+// On crowded cores, a class gets no more than it asks for.
+func TestCollectionAsksForThePaceThatItsCopyingTakes(t *testing.T) {
+	s, _ := sixthDead(t)
+	var asked, debt float64
+	s.Keep(Kept{Above: s.keptAbove(), Also: func([]byte, wire.Version) bool {
+		if debt == 0 {
+			asked, debt = s.shared.need().PerSecond*collectWithin.Seconds(), float64(s.shared.Debt())
+		}
+		return false
+	}})
+	if must(t, s.Collect(t.Context())); debt == 0 || asked < 2*debt {
+		t.Errorf("it has asked to copy %.0f bytes, to free %.0f from packs of which a sixth is dead", asked, debt)
+	}
+}
+
+func TestSmallPacksThatTheFeedKeepsAreJoinedAndLoseNoValue(t *testing.T) {
+	const flushes = 128
+	s := newSavesDB(t)
+	s.Keep(Kept{})
+	for range flushes {
+		s.save(0, 1, 1)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	s.Changed(0)
+	var running sync.WaitGroup
+	running.Go(func() { _ = s.Run(ctx) })
+	for deadline := time.Now().Add(time.Minute); len(s.packs()) > flushes/leastJoined && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	stop()
+	if running.Wait(); len(s.packs()) > flushes/leastJoined {
+		t.Fatalf("%d packs are left", len(s.packs()))
+	}
+	must(t, s.db.Read(func(r *disk.Reader) error {
+		for version := range wire.Version(flushes) {
+			if value, err := r.Get(Name(rowOf(0), version+1)); err != nil || len(value) != saveSize {
+				t.Errorf("the save of version %d has %d bytes: %v", version+1, len(value), err)
+			}
+		}
+		return nil
+	}))
+	s.Keep(Kept{Above: s.version})
+	if must(t, s.Collect(t.Context())); s.size() > 2*saveSize {
+		t.Errorf("%d bytes are left once the floor has passed them", s.size())
 	}
 }

@@ -22,8 +22,10 @@ type Shared struct {
 	memory *ledger.Account
 	// mostPacks take a floor of the ledger together.
 	mostPacks int64
-	// live is the bytes of live values, and debt the waste beyond what is allowed.
-	live, debt atomic.Int64
+	// live is the bytes of live values, debt the waste beyond what is allowed, and copying what it takes to free that.
+	live, debt, copying atomic.Int64
+	// kept is the bytes of the packs that are above their feeds' floors.
+	kept atomic.Int64
 	// latestRoom is the memory that no database's Latest has taken.
 	latestRoom atomic.Int64
 	brake      brake
@@ -38,9 +40,11 @@ func NewShared(scheduler *background.Scheduler, memory *ledger.Ledger) *Shared {
 	return s
 }
 
-// wantedPack is the size at which the live values need no more packs than the node has memory for. A small node's flushes make
+// wantedPack is the size at which the live and the kept values need no more packs than the node has memory for. A small node's flushes make
 // small ones. The size stays well below a full pack's, since what no merger can remove would use up the waste that is allowed.
-func (s *Shared) wantedPack() int64 { return min(s.live.Load()/s.mostPacks, FullPack/4) }
+func (s *Shared) wantedPack() int64 {
+	return min((s.live.Load()+s.kept.Load())/s.mostPacks, FullPack/4)
+}
 
 // mostMemory is what a piece of a collection may hold: the lists of a few packs, or a value in its block and in its new pack.
 const mostMemory = 2 * wire.MaxValue
@@ -58,8 +62,7 @@ func (s *Shared) withMemory(ctx context.Context, bytes int, work func() error) e
 // Debt returns about how many bytes are due for collection.
 func (s *Shared) Debt() int64 { return s.debt.Load() }
 
-// need takes a byte's copying to free about one. The pressure is full when the waste is twice what is allowed.
+// need has the full pressure when the waste is twice what is allowed.
 func (s *Shared) need() background.Need {
-	debt := float64(s.Debt())
-	return background.Need{PerSecond: debt / collectWithin.Seconds(), Pressure: debt / float64(s.live.Load()/wasteInLive+1)}
+	return background.Need{PerSecond: float64(s.copying.Load()) / collectWithin.Seconds(), Pressure: float64(s.Debt()) / float64(s.live.Load()/wasteInLive+1)}
 }
