@@ -23,12 +23,18 @@ type IndexItem struct {
 
 const deadlineKeySize = 1 + 8
 
+// indexEnd is past all items. It lies in their space, since a table whose deleted range ended at the next would pass for a pack.
+var indexEnd = []byte{byte(record.SpaceDeadlines), 0xff}
+
 // deadlineKey starts the keys of the items with this deadline.
 func deadlineKey(b []byte, at wire.Deadline) []byte {
 	return binary.BigEndian.AppendUint64(append(b, byte(record.SpaceDeadlines)), uint64(at))
 }
 
 func (i *IndexItem) appendKey(b []byte) []byte { return append(deadlineKey(b, i.At), i.Row...) }
+
+// size is that of its key.
+func (i *IndexItem) size() int { return deadlineKeySize + len(i.Row) }
 
 // IsID reports whether the row is that of a named ID, and not of a key.
 func (i *IndexItem) IsID() bool { return rows.Space(i.Row[0]) == record.SpaceNamed }
@@ -47,10 +53,9 @@ func writeDeadlines(b batch, items []IndexItem, swept wire.Deadline) error {
 	if err := b.EndFile(); err != nil {
 		return err
 	}
-	if swept > 0 {
-		if err := b.DeleteRange(deadlineKey(nil, 0), deadlineKey(nil, swept)); err != nil {
-			return err
-		}
+	// The range may be empty of items. It makes the file overlap the index: Pebble never merges one that overlaps nothing.
+	if err := b.DeleteRange(deadlineKey(nil, 0), deadlineKey(nil, max(swept, 1))); err != nil {
+		return err
 	}
 	slices.SortFunc(items, func(a, b IndexItem) int {
 		if a.At != b.At {
@@ -58,10 +63,15 @@ func writeDeadlines(b batch, items []IndexItem, swept wire.Deadline) error {
 		}
 		return bytes.Compare(a.Row, b.Row)
 	})
+	return writeItems(items, b.MayEndFile, func(key []byte) error { return b.Set(key, nil) })
+}
+
+// writeItems passes the keys of some that are in order to both functions.
+func writeItems(items []IndexItem, mayEndFile, write func(key []byte) error) error {
 	var key []byte
 	for i := range items {
 		key = items[i].appendKey(key[:0])
-		if err := cmp.Or(b.MayEndFile(key), b.Set(key, nil)); err != nil {
+		if err := cmp.Or(mayEndFile(key), write(key)); err != nil {
 			return err
 		}
 	}
@@ -70,7 +80,7 @@ func writeDeadlines(b batch, items []IndexItem, swept wire.Deadline) error {
 
 // ReadDeadlines returns at most so many items from one on that are before due, and the item after them, which is zero if there is none.
 func ReadDeadlines(r Reader, from IndexItem, due wire.Deadline, most int) (items []IndexItem, next IndexItem, err error) {
-	err = r.Scan(from.appendKey(nil), []byte{byte(record.SpaceDeadlines) + 1}, func(key, _ []byte) (bool, error) {
+	err = r.Scan(from.appendKey(nil), indexEnd, func(key, _ []byte) (bool, error) {
 		var item IndexItem
 		if len(key) > deadlineKeySize {
 			item = IndexItem{wire.Deadline(binary.BigEndian.Uint64(key[1:])), bytes.Clone(key[deadlineKeySize:])}

@@ -80,8 +80,8 @@ type Env struct {
 	StuckFlushes atomic.Int32
 	// flushSlot is held by the one shard whose unhurried flush is under way.
 	flushSlot *semaphore.Weighted
-	// pruneSlot is held through a step of keepPruning, and the rest after it.
-	pruneSlot *semaphore.Weighted
+	// pruneSlot is held through a step of keepPruning, and the rest after it. hurrySlot is for those that take no rest.
+	pruneSlot, hurrySlot *semaphore.Weighted
 	// upgradeSlot is held by the one database that is moving values to packs.
 	upgradeSlot *semaphore.Weighted
 	// checksums are those that have their checkpoints open.
@@ -133,7 +133,7 @@ func NewEnv(o Options) (*Env, error) {
 	e.fetchers, e.checksums = startWorkers(fetchWorkers), quota.NewTurns()
 	e.flushSlots.free = max(2, cores.Count())
 	e.flushSlot, e.upgradeSlot = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
-	e.pruneSlot = semaphore.NewWeighted(1)
+	e.pruneSlot, e.hurrySlot = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	return e, nil
 }
 

@@ -110,10 +110,8 @@ func (d *Database) flush(g *Memtable) error {
 	}
 	d.shard.env.flushCost.add(job.Spent(), frozen)
 	d.feedStored(g.Meta.Feed)
-	if d.writer.deleted {
-		if err := d.noteDeletes(); err != nil {
-			return err
-		}
+	if err := d.pruneAfterFlush(d.writer.deleted, d.writer.indexed); err != nil {
+		return err
 	}
 	d.noteFlush(g)
 	return nil
@@ -139,14 +137,15 @@ type flushWriter struct {
 	tagged bool
 	// inline says that there are no packs, so large values stay in their rows.
 	inline bool
-	// deleted says that the last flush had deletes.
+	// deleted says that the last flush had deletes, and indexed is the bytes that it added to the index of deadlines.
 	deleted bool
+	indexed int
 }
 
 // write makes a file of the IDs that extend SpaceTimely, one of deadlines, those of the feed, and one of all else but the large values.
 func (w *flushWriter) write(b batch, g *Memtable, minTimely int) error {
 	prefixes := g.Rows.DeletedPrefixes()
-	if w.deleted = len(prefixes) > 0; !w.inline {
+	if w.deleted, w.indexed = len(prefixes) > 0, 0; !w.inline {
 		w.packs.DropPrefixes(prefixes)
 	}
 	var deadlines []IndexItem
@@ -200,7 +199,8 @@ func (w *flushWriter) writeRows(out rowWriter, g *rows.Memtable, deadlines *[]In
 	return g.Each(func(row rows.Row) error {
 		key := row.Key()
 		if row.Value(&v); v.Deadline != 0 {
-			*deadlines = append(*deadlines, IndexItem{v.Deadline, key})
+			item := IndexItem{v.Deadline, key}
+			*deadlines, w.indexed = append(*deadlines, item), w.indexed+item.size()
 		}
 		switch {
 		case w.inline:
