@@ -2,6 +2,7 @@ package main
 
 import (
 	"archive/zip"
+	"cmp"
 	"fmt"
 	"net"
 	"os"
@@ -20,7 +21,10 @@ import (
 // oldPort is the first of each cluster in testdata, whose members' folders hold their addresses.
 const oldPort = 30860
 
-var releases = []string{"0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"}
+var releases = []string{"0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"}
+
+// ownLevels has the releases whose clusters go on at their own level. The others start at level 2.
+var ownLevels = map[string]string{"0.8.0": "Level: 3"}
 
 // releasesWithFeed have an archive, a cursor, a moved range and the guilds' keys in their data too.
 var releasesWithFeed = releases[4:]
@@ -120,7 +124,7 @@ func openKilledCluster(t *testing.T, release string) {
 		fmt.Fprintf(&want, `{"partition":%q,"key":"gold","counter":"%d"}`+"\n", name, gold)
 	}
 	// The second start is on what the first has made of the folders.
-	for _, level := range []string{"Level: 2;", "Level: 3"} {
+	for _, level := range []string{cmp.Or(ownLevels[release], "Level: 2;"), "Level: 3"} {
 		up := s.start(s.command("up", "--dir", dir, "--memory", "1GiB"))
 		up.await("ready")
 		checkOldIDs(s)
