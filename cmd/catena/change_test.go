@@ -104,6 +104,7 @@ func TestANodeGetsItsShareAndAnotherRetiresWithoutCostingACopy(t *testing.T) {
 
 func TestARollingRestartCausesNoClientError(t *testing.T) {
 	t.Parallel()
+	testcluster.InjectsFaults(t)
 	for name, nodes := range map[string]int{"with a spare node": 4, "with no spare node": 3} {
 		t.Run(name, func(t *testing.T) {
 			testcluster.Long(t)
@@ -123,6 +124,7 @@ func TestARollingRestartCausesNoClientError(t *testing.T) {
 
 func TestAStoppingNodeFinishesItsJSONCalls(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	c, s := smallCluster(t, 4)
 	node := c.Nodes()[0]
 	conn, err := net.Dial("tcp", node.Address)
@@ -160,6 +162,7 @@ func TestAStoppingNodeFinishesItsJSONCalls(t *testing.T) {
 // A later release's files are refused, and the process says which format it met.
 func TestUnknownDiskFormatsAreRefusedByName(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 1}})
 	s := newShell(t, c.Address())
 	s.ok("add", "realm", "gold", "5")

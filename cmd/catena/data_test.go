@@ -150,6 +150,7 @@ func testTransactions(s shell) {
 
 func TestAnUnknownOutcomeCanBeResolved(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	c, s := smallCluster(t, 3)
 	chain, err := c.Chain(s.ctx, cluster.ShardOf("realm", c.Settings().Shards))
 	s.must(err)

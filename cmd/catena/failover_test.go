@@ -114,6 +114,7 @@ func (s shell) awaitRejoined(c *testcluster.Cluster, p *testcluster.Process) {
 
 func TestKillsUnderLoadLoseAndDoubleNothing(t *testing.T) {
 	t.Parallel()
+	testcluster.InjectsFaults(t)
 	for name, nodes := range map[string]int{"with spare nodes": 5, "with no spare node": 3} {
 		t.Run(name, func(t *testing.T) {
 			testcluster.Parallel(t)
@@ -143,6 +144,7 @@ func TestKillsUnderLoadLoseAndDoubleNothing(t *testing.T) {
 
 func TestTradesLeftUnknownAreSettledAfterARestart(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	c, s := smallCluster(t, 3)
 	load := startLoad(s)
 	// Frozen nodes keep their connections open, so the calls on them stay in doubt.

@@ -21,6 +21,7 @@ type listedPartition struct {
 
 func TestPartitionsAreListedBySizeAndByCalls(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	c := tlsCluster(t)
 	s := asAdmin(t, c)
 	const odd = "game-b/<b>\n"

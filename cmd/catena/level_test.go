@@ -75,6 +75,7 @@ func (s shell) killAndAwaitDown(c *testcluster.Cluster, node *testcluster.Proces
 
 func TestOnlyAnUpgradeRaisesTheLevelAndTheFoldersFormats(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 4, Shards: 4}, MemberFlags: []string{"--first-level", "2"}})
 	s := newShell(t, c.Address())
 	s.ok("add", "realm", "gold", "5", "--id", "first")

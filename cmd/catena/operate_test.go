@@ -58,6 +58,7 @@ func TestANodeIsDrainedAndRemovedUnderLoad(t *testing.T) {
 // With one member dead and only one back with its disk, a shard waits for an operator.
 func TestAnOperatorEndsTheWaitForALostNode(t *testing.T) {
 	t.Parallel()
+	testcluster.InjectsFaults(t)
 	for _, command := range [][]string{{"destroyed", "node3"}, {"accept-loss", "0"}} {
 		t.Run(command[0], func(t *testing.T) {
 			testcluster.Parallel(t)
@@ -90,6 +91,7 @@ func TestAnOperatorEndsTheWaitForALostNode(t *testing.T) {
 
 func TestALostMemberIsReplaced(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	c, s := smallCluster(t, 3)
 	members, address := c.Members(), launch.Loopback(freePorts(t, 1))
 	members[2].Kill()

@@ -46,6 +46,7 @@ func (s shell) awaitShards(c watched, wanted func(admin.Shard) bool) *admin.Stat
 
 func TestOneRackOfThreeAcknowledgesNothing(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	c, s, partitions := rackCluster(t, 3)
 	testcluster.Kill(nodesIn(c, "rack2", "rack3")...)
 	for _, partition := range partitions {
@@ -81,6 +82,7 @@ func TestOneRackOfThreeAcknowledgesNothing(t *testing.T) {
 
 func TestOneRackOfTwoCarriesOn(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	c, s, partitions := rackCluster(t, 2)
 	testcluster.Kill(nodesIn(c, "rack2")...)
 	for _, partition := range partitions {
@@ -90,6 +92,7 @@ func TestOneRackOfTwoCarriesOn(t *testing.T) {
 
 func TestARebuiltServiceKeepsTheRuleWithoutTwoOfThreeRacks(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	c, shell, partitions := rackCluster(t, 3)
 	s := &site{shell: shell, Cluster: c}
 	for _, p := range nodesIn(c, "rack1") {

@@ -124,6 +124,7 @@ func (s *site) checkIntact() {
 
 func TestRebuildAfterTwoOfThreeHostsAreLost(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := newSite(t, 3)
 	s.pay(1)
 	id, nodes, members := s.status().Cluster, s.Nodes(), s.Members()
@@ -151,6 +152,7 @@ func TestRebuildAfterTwoOfThreeHostsAreLost(t *testing.T) {
 
 func TestRebuildUnderRunningNodesAfterAllMembersAreEmptied(t *testing.T) {
 	testcluster.Long(t)
+	testcluster.InjectsFaults(t)
 	s := newSite(t, 4)
 	s.pay(1)
 	client, err := catena.NewClient(s.Address(), nil)
@@ -180,6 +182,7 @@ func TestRebuildUnderRunningNodesAfterAllMembersAreEmptied(t *testing.T) {
 
 func TestRebuildAfterAllMembersGoBackToAnOlderCopy(t *testing.T) {
 	t.Parallel()
+	testcluster.InjectsFaults(t)
 	for _, restart := range []bool{false, true} {
 		t.Run("nodes restart="+strconv.FormatBool(restart), func(t *testing.T) {
 			testcluster.Long(t)
@@ -213,6 +216,7 @@ func TestRebuildAfterAllMembersGoBackToAnOlderCopy(t *testing.T) {
 
 func TestRebuildAfterEveryProcessMovesToANewAddress(t *testing.T) {
 	testcluster.Long(t)
+	testcluster.InjectsFaults(t)
 	s := newSite(t, 3)
 	s.pay(1)
 	s.KillAll()
@@ -229,6 +233,7 @@ func TestRebuildAfterEveryProcessMovesToANewAddress(t *testing.T) {
 
 func TestRebuildWaitsForAStoppedNodeAlsoWhereChainsHaveKeptRunning(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := newSite(t, 5)
 	s.pay(1)
 	before := s.status()
@@ -251,6 +256,7 @@ func TestRebuildWaitsForAStoppedNodeAlsoWhereChainsHaveKeptRunning(t *testing.T)
 // No folder shows that it is an older copy, so nodes that have restarted cannot prove that their chain was the last.
 func TestRebuildAfterAPowerCutWaitsForAStoppedNodeOrTheOperator(t *testing.T) {
 	testcluster.Long(t)
+	testcluster.InjectsFaults(t)
 	s := newSite(t, 5)
 	s.pay(1)
 	late := slices.MinFunc(s.status().Nodes, func(a, b admin.Node) int { return a.Replicas - b.Replicas }).Name
@@ -271,6 +277,7 @@ func TestRebuildAfterAPowerCutWaitsForAStoppedNodeOrTheOperator(t *testing.T) {
 // The folder is that of node1 of three, with four shards, killed after the first round.
 func TestRebuildFromAFolderOfRelease020(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := newSite(t, 3)
 	s.wipe(s.All()...)
 	folder, err := zip.OpenReader("testdata/node-0.2.0.zip")
@@ -307,6 +314,7 @@ func (s *site) awaitRefusal(node *testcluster.Process, words string) {
 
 func TestRebuildDoesNotCountARemovedNodeForOneThatIsMissing(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := newSite(t, 4)
 	s.pay(1)
 	nodes, removed := s.Nodes()[:3], s.Nodes()[3]
@@ -329,6 +337,7 @@ func TestRebuildDoesNotCountARemovedNodeForOneThatIsMissing(t *testing.T) {
 
 func TestRebuildDoesNotCountANodeThatWasOffAtItsRemoval(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := newSite(t, 4)
 	s.pay(1)
 	nodes, removed := s.Nodes()[:3], s.Nodes()[3]
@@ -353,6 +362,7 @@ func TestRebuildDoesNotCountANodeThatWasOffAtItsRemoval(t *testing.T) {
 // The old node's folder is sound, and names no later chain. The bystander has never held the shard.
 func TestARebuildKeepsWhatOnlyARunningNodesMapKnows(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Replicas: 1, Shards: 1}})
 	s := &site{shell: newShell(t, c.Address()), Cluster: c}
 	holder := func() *testcluster.Process {
@@ -400,6 +410,7 @@ func TestARebuildKeepsWhatOnlyARunningNodesMapKnows(t *testing.T) {
 
 func TestARebuildKeepsTheAlarmForWritesThatWereSetAside(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := newSite(t, 3)
 	s.pay(1)
 	node := s.Nodes()[0]

@@ -128,6 +128,7 @@ func TestSilentAndDeadSeedsAreNotWaitedFor(t *testing.T) {
 
 func TestOneLiveServerVouchesForTheDead(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	c, _ := smallCluster(t, 3)
 	var dead []string
 	for _, p := range c.Nodes()[1:] {
@@ -165,6 +166,7 @@ func TestOneLiveServerVouchesForTheDead(t *testing.T) {
 
 func TestAClientThatOutlivesARestoreIsToldWhy(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	c, s := smallCluster(t, 3)
 	client, err := catena.NewClient(s.cluster, &catena.Options{Timeout: time.Second})
 	s.must(err)

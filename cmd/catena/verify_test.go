@@ -24,6 +24,7 @@ import (
 
 func TestVerifyHasAReplicaThatDiffersRebuilt(t *testing.T) {
 	t.Parallel()
+	testcluster.InjectsFaults(t)
 	for name, place := range map[string]int{"head": 0, "tail": 2} {
 		t.Run(name, func(t *testing.T) {
 			testcluster.Parallel(t)

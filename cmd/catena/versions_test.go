@@ -17,6 +17,7 @@ import (
 // Each round puts the same old folders back, so the second also loses the jump of the first.
 func TestNoGuardFromALostHistoryHolds(t *testing.T) {
 	t.Parallel()
+	testcluster.InjectsFaults(t)
 	acceptLoss := func(s *site) {
 		s.awaitStatus("the shard waits for an operator", func(status *admin.Status) bool {
 			return status.Current && slices.ContainsFunc(status.Shards, func(shard admin.Shard) bool { return strings.Contains(shard.Problem, "accept the loss") })

@@ -16,6 +16,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestShop(t *testing.T) {
+	testcluster.InjectsFaults(t)
 	shop := filepath.Join(t.TempDir(), "shop")
 	if out, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", shop, ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)

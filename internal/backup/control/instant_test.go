@@ -117,6 +117,7 @@ func TestCutIsOneInstant(t *testing.T) {
 
 func TestBrokenHoldFailsTheCut(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s, ctx := start(t, launch.Settings{Nodes: 4, Shards: 1}), t.Context()
 	hold := func() func() error {
 		finish, err := s.heads.Pause(ctx)

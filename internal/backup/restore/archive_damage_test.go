@@ -152,6 +152,7 @@ func TestADamagedEntrySpoilsNoEarlierTimeAndTheArchiveGoesOn(t *testing.T) {
 
 func TestAStandbyCanBeOpenedWithoutChangesThatAreLost(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, dir, archiver := archived(t, 2)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1, AwaitRestore: true})
 	s.refuses("is not a standby", "promote", "--without-archive")

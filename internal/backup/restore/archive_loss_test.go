@@ -19,6 +19,7 @@ import (
 
 func TestAnArchiveMixesNoHistoriesAfterAForcedRecovery(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, dir, archiver := archived(t, 1)
 	old.tick()
 	node, earlier := old.Nodes()[0], filepath.Join(t.TempDir(), "earlier")
@@ -51,6 +52,7 @@ func TestAnArchiveMixesNoHistoriesAfterAForcedRecovery(t *testing.T) {
 
 func TestAnArchiveGoesOnAfterAShardWasEmptied(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, dir := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true}), filepath.Join(t.TempDir(), "archive")
 	old.run("thaw", "--without-restore")
 	old.run("feed", "--keep", "1h")
@@ -71,6 +73,7 @@ func hasTrace(err error) bool {
 
 func TestAnArchiveTellsOfALossThatLeavesNoGapInIt(t *testing.T) {
 	testcluster.Long(t)
+	testcluster.InjectsFaults(t)
 	old, dir := start(t, launch.Settings{Nodes: 3, Replicas: 1, MinCopies: 1, Shards: 3}), filepath.Join(t.TempDir(), "archive")
 	realms := testcluster.PartitionsByShard("realm-", 3)
 	home, guest := realms[0], realms[1]

@@ -103,6 +103,7 @@ func stamp(at time.Time) string { return at.Format(time.RFC3339Nano) }
 
 func TestAnArchiveGivesAWholeStateAtAnyTimeThroughFailures(t *testing.T) {
 	testcluster.Long(t)
+	testcluster.InjectsFaults(t)
 	store, old := teststore.Start(t), start(t, launch.Settings{Nodes: 4, Shards: 6})
 	old.run("feed", "--keep", "1h")
 	target := []string{"s3://backups/archive", "--s3-endpoint", store.Endpoint}
@@ -171,6 +172,7 @@ func TestAnArchiveGivesAWholeStateAtAnyTimeThroughFailures(t *testing.T) {
 
 func TestAStandbyKeepsUpThroughFailuresUntilItIsPromoted(t *testing.T) {
 	testcluster.Long(t)
+	testcluster.InjectsFaults(t)
 	old, s := start(t, launch.Settings{Nodes: 3, Shards: 4}), start(t, launch.Settings{Nodes: 3, Shards: 3, AwaitRestore: true})
 	dir := filepath.Join(t.TempDir(), "archive")
 	old.refuses("needs the change feed", "backup", "--follow", dir)
@@ -225,6 +227,7 @@ func TestAStandbyKeepsUpThroughFailuresUntilItIsPromoted(t *testing.T) {
 
 func TestAnArchiveWithAGapRefusesOnlyTheTimesInIt(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, dir := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2}), filepath.Join(t.TempDir(), "archive")
 	old.run("feed", "--keep", "1h")
 	_, tooEarly := old.tick()

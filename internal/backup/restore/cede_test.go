@@ -36,6 +36,7 @@ func (s *site) demandCeded(t *testing.T) {
 
 func TestAPromotionClosesTheOldClusterUntilItIsTakenBack(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, dir, archiver := archived(t, 2)
 	s := newSite(t)
 	s.follow(dir)
@@ -93,6 +94,7 @@ func TestAThawSinceTheProofFailsThePromotion(t *testing.T) {
 
 func TestTheArchiverOfAClusterThatReturnsHasItCede(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, dir, archiver := archived(t, 2)
 	s := newSite(t)
 	s.follow(dir)
@@ -107,6 +109,7 @@ func TestTheArchiverOfAClusterThatReturnsHasItCede(t *testing.T) {
 
 func TestOneTakeBackCoversARepeatedPromotion(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, dir, archiver := archived(t, 1)
 	s := newSite(t)
 	s.follow(dir)
@@ -156,6 +159,7 @@ func TestAllShardsCedeWithOne(t *testing.T) {
 
 func TestAShardStaysCededWithoutItsData(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	s.run("wait")
 	s.run("freeze")

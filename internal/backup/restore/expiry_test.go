@@ -17,6 +17,7 @@ import (
 // The old cluster has no trace of the ID, like one whose earlier release has answered it as too old.
 func TestALongerWindowRunsNoIDThatWasPastTheOldOne(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	grant := func(age time.Duration) *catena.Txn {
 		at := time.Now().Add(-age).UnixMilli()
 		return catena.NewTxn("p").WithID(must(catena.ParseExpiringID(fmt.Sprintf("%08x-%04x-7000-8000-000000000001", at>>16, at&0xffff)))).Add("gold", 1)

@@ -15,6 +15,7 @@ import (
 
 func TestAFreezeOutlastsTheLossOfItsEntry(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	s.run("wait")
 	node, empty, thawed := s.Nodes()[0], t.TempDir(), filepath.Join(t.TempDir(), "thawed")

@@ -84,6 +84,7 @@ func (s *site) rebuildService(without string) {
 
 func TestAFreezeOutlastsEveryFailure(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := start(t, launch.Settings{Nodes: 4, Shards: 4})
 	first := func(p int) *catena.Txn {
 		return catena.NewTxn(fmt.Sprint("p", p)).WithID(catena.NamedID("first")).Add("gold", 1)
@@ -137,6 +138,7 @@ func TestAFreezeOutlastsEveryFailure(t *testing.T) {
 
 func TestAnUnavailableShardKeepsNoOtherFrozen(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := start(t, launch.Settings{Nodes: 2, Shards: 100, Replicas: 1})
 	s.run("wait")
 	s.run("freeze")
@@ -187,6 +189,7 @@ func TestAFrozenWriteIsRetryableInEveryProtocol(t *testing.T) {
 
 func TestANewClusterStaysClosedUntilItIsRestored(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 3, Shards: 2})
 	old.commit(catena.NewTxn("p1").Add("gold", 7))
 	dir := old.backup()
@@ -220,6 +223,7 @@ func TestANewClusterStaysClosedUntilItIsRestored(t *testing.T) {
 
 func TestAClosedClusterCanBeOpenedEmpty(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := start(t, launch.Settings{Nodes: 3, Shards: 2, AwaitRestore: true})
 	s.run("thaw", "--without-restore")
 	s.KillAll()
@@ -233,6 +237,7 @@ func TestAClosedClusterCanBeOpenedEmpty(t *testing.T) {
 // as a fleet does whose addresses change slowly. A head of the old cluster dies as the freeze begins.
 func TestACutOverUnderLoadLosesNoTrade(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, next := start(t, launch.Settings{Nodes: 4, Shards: 8}), start(t, launch.Settings{Nodes: 3, Shards: 5, AwaitRestore: true})
 	const traders = 48
 	var onOld, onNext atomic.Int64
@@ -288,6 +293,7 @@ func TestACutOverUnderLoadLosesNoTrade(t *testing.T) {
 
 func TestAPlannedPowerDown(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := start(t, launch.Settings{Nodes: 4, Shards: 4})
 	for p := range partitions {
 		s.commit(catena.NewTxn(fmt.Sprint("p", p)).Add("gold", 1))
@@ -318,6 +324,7 @@ func TestAPlannedPowerDown(t *testing.T) {
 // A machine that has lost its power closes no connection.
 func TestAFreezeLeavesAHungHeadOnceItIsReplaced(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := start(t, launch.Settings{Nodes: 4, Shards: 4})
 	s.run("wait")
 	chain := must(s.Chain(t.Context(), 0))

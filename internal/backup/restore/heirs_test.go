@@ -34,6 +34,7 @@ func TestAClusterCedesToTheStandbyOfOneArchiveOnly(t *testing.T) {
 
 func TestATakeBackSaysNothingOfALaterPromotion(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, dir, archiver := archived(t, 2)
 	first, second := newSite(t), newSite(t)
 	first.follow(dir)

@@ -25,6 +25,7 @@ func (s *site) cancels(partition, name string) (cancelled bool) {
 
 func TestAGuestThatComesAfterItsHomesCheckKeepsItsCommitFromBeingCancelled(t *testing.T) {
 	testcluster.Long(t)
+	testcluster.InjectsFaults(t)
 	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}
 	realms := testcluster.PartitionsByShard("realm-", 2)
 	home, guest := realms[0], realms[1]

@@ -20,6 +20,7 @@ import (
 
 func TestExportAndImport(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 3, Shards: 4})
 	old.commit(catena.NewTxn("forms").SetCounter("least", math.MinInt64).Put("empty", nil).
 		Put("text", []byte("é <\"\n\x00")).Put("\xff", []byte{0xfe, 1}))

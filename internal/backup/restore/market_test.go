@@ -82,6 +82,7 @@ func audit(t *testing.T, s *site) (pending int64) {
 
 func TestRestoreInTheMiddleOfTradesMakesNoGold(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 5, Shards: 8})
 	stop := market(t, old)
 	dir := old.backup()
@@ -111,6 +112,7 @@ func (w watcher) Write(p []byte) (int, error) {
 
 func TestHeadDiesDuringBackup(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 5, Shards: 8})
 	stop := market(t, old)
 	head := must(old.Chain(t.Context(), 7))[0]

@@ -12,6 +12,7 @@ import (
 
 func TestAnArchiveThatHasWaitedSaysThatItGoesOn(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s, _, archiver := archived(t, 1)
 	s.KillAll()
 	archiver.awaitNote("the archive waits")

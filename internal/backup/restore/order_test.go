@@ -131,6 +131,7 @@ func countOf(spans []span, holds func(span) bool) (count int64) {
 // One shard's disk is slow, so each of its commits is under way during many of the other's.
 func TestARestoreAmidOverlappingCommitsGivesWhatAPowerCutCouldHaveLeft(t *testing.T) {
 	testcluster.Long(t)
+	testcluster.InjectsFaults(t)
 	old, dir := withWrongClocks(t, 2, nil, 0), filepath.Join(t.TempDir(), "archive")
 	archiver, partitions := old.archiveTo(dir), testcluster.PartitionsByShard("realm-", 2)
 	head := must(old.Chain(t.Context(), 0))[0]

@@ -33,6 +33,7 @@ func (s *site) lastChange(partition string) string {
 
 func TestAPartitionGoesBackWholeWhileOthersServe(t *testing.T) {
 	testcluster.Long(t)
+	testcluster.InjectsFaults(t)
 	s, dir, ctx := start(t, launch.Settings{Nodes: 4, Shards: 2}), filepath.Join(t.TempDir(), "archive"), t.Context()
 	s.run("feed", "--keep", "1h")
 	named := func(id string) *catena.Txn { return catena.NewTxn("realm").WithID(catena.NamedID(id)) }

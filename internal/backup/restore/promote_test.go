@@ -36,6 +36,7 @@ func TestAllPromotionsOfAStandbyPrintOneTime(t *testing.T) {
 
 func TestAStandbyIsNotOpenedBesideAClusterThatTakesWrites(t *testing.T) {
 	testcluster.Long(t)
+	testcluster.InjectsFaults(t)
 	old, dir, archiver := archived(t, 2)
 	s, second := newSite(t), newSite(t)
 	s.follow(dir)
@@ -89,6 +90,7 @@ func TestAPromotionEndsACommandThatWasOnlyPaused(t *testing.T) {
 
 func TestAPromotionWithoutProofNeedsTheOperatorsWord(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, dir, archiver := archived(t, 1)
 	kept, _ := old.tick()
 	archiver.stop()

@@ -26,6 +26,7 @@ func entriesOf(dir string) []string {
 
 func TestNoReaderOfAnArchiveTakesAnOmittedValueForAnEmptyOne(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, dir, archiver := archived(t, 2)
 	old.commit(catena.NewTxn("realm").Put("save", []byte("whole")))
 	ticks, at := old.tick()
@@ -58,6 +59,7 @@ func TestNoReaderOfAnArchiveTakesAnOmittedValueForAnEmptyOne(t *testing.T) {
 
 func TestAStandbyDoesNotSkipAnEntryThatWasWrittenAnew(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, dir, archiver := archived(t, 1)
 	kept, at := old.tick()
 	old.awaitMetric("archive", at)

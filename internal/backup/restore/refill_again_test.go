@@ -51,6 +51,7 @@ func (s *site) snapshot(shard cluster.ShardID) (goBack func()) {
 
 func TestARefillTrustsNoStatusFromBeforeARecovery(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, moved := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}), testcluster.PartitionsByShard("realm-", 2)[1]
 	old.commit(catena.NewTxn(moved).Add("gold", 1))
 	dir, s := old.backup(), start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true})
@@ -69,6 +70,7 @@ func TestARefillTrustsNoStatusFromBeforeARecovery(t *testing.T) {
 
 func TestAShardThatGoesBackToBeforeItsOpeningSplitsNoCommit(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	restoreArgs, guest := amidToll(t, 2, func(home, guest cluster.ShardID) bool { return home != guest })
 	s, dir := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true}), restoreArgs[1]
 	restore.ReplayWithoutOpening(t, s.heads(), dir, must(time.Parse(time.RFC3339Nano, restoreArgs[3])))
@@ -83,6 +85,7 @@ func TestAShardThatGoesBackToBeforeItsOpeningSplitsNoCommit(t *testing.T) {
 
 func TestTwoRefillsSplitNoCommitWhoseHomeHasMoved(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	restoreArgs, guest := amidToll(t, 3, func(home, _ cluster.ShardID) bool { return home == 2 })
 	s := start(t, launch.Settings{Nodes: 3, Replicas: 1, Shards: 3, AwaitRestore: true})
 	s.run(restoreArgs...)
@@ -102,6 +105,7 @@ func TestTwoRefillsSplitNoCommitWhoseHomeHasMoved(t *testing.T) {
 
 func TestARefillKeepsAPartWhoseHomeIsLeftWithoutAShard(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	restoreArgs, guest := amidToll(t, 3, func(home, _ cluster.ShardID) bool { return home == 2 })
 	s := start(t, launch.Settings{Nodes: 3, Replicas: 1, Shards: 3, AwaitRestore: true})
 	s.run(restoreArgs...)
@@ -125,6 +129,7 @@ func TestARefillKeepsAPartWhoseHomeIsLeftWithoutAShard(t *testing.T) {
 
 func TestTheCopyThatARefillAdvisesBringsTheIDs(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, moved := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}), testcluster.PartitionsByShard("realm-", 3)[2]
 	named, expiring := catena.NamedID("payment"), catena.NewExpiringID()
 	pay := func(s *site, id catena.ID) error {

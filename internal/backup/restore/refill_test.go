@@ -28,6 +28,7 @@ func (s *site) awaitSettled() {
 
 func TestARefillSplitsNoCommitThatItsBackupHasWhole(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 3, Shards: 5})
 	stop := bazaar(t, old)
 	var dir string
@@ -47,6 +48,7 @@ func TestARefillSplitsNoCommitThatItsBackupHasWhole(t *testing.T) {
 
 func TestARefillKeepsThePartsWhoseHomeHadMovedToTheLostShard(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, owners := start(t, launch.Settings{Nodes: 3, Shards: 5}), cluster.Owners{Founders: 2}
 	stop := bazaar(t, old)
 	var dir string
@@ -71,6 +73,7 @@ func TestARefillKeepsThePartsWhoseHomeHadMovedToTheLostShard(t *testing.T) {
 
 func TestARefillLeavesAnAddedShardAlone(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	var names []string
 	old, dir, archiver := archived(t, 1)
 	for i := 0; len(names) < 2; i++ {
@@ -94,6 +97,7 @@ func TestARefillLeavesAnAddedShardAlone(t *testing.T) {
 
 func TestARefillSplitsNoCommitThatItsArchiveHasWhole(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, dir, archiver := archived(t, 3)
 	stop, first, owners := bazaar(t, old), time.Now(), cluster.Owners{Founders: 2}
 	guest := owners.Locate(cluster.HashOf("tolls"))
@@ -116,6 +120,7 @@ func refillsWhole(t *testing.T, lost cluster.ShardID, restore ...string) {
 
 func TestARefillFillsARangeThatHadMovedAwayAndBack(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	for i := range 10 {
 		old.commit(catena.NewTxn(fmt.Sprint("p", i)).Add("gold", 1))
@@ -132,6 +137,7 @@ func TestARefillFillsARangeThatHadMovedAwayAndBack(t *testing.T) {
 
 func TestARetryAfterTheLossOfItsHomeCreditsTheGuestOnce(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s, owners := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true}), cluster.Owners{Founders: 2}
 	home, guest := owners.Locate(cluster.HashOf("home")), "guest"
 	for owners.Locate(cluster.HashOf(guest)) == home {

@@ -40,6 +40,7 @@ func (s *site) wantInRealms(gold int64) {
 
 func TestAStandbyThatHasOutlivedItsBackupFillsALostShard(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	for _, state := range []string{"promoted", "following"} {
 		t.Run(state, func(t *testing.T) {
 			testcluster.Parallel(t)
@@ -100,6 +101,7 @@ func (s *site) loseDisk(shard cluster.ShardID) {
 
 func TestARefillFillsTheRangesThatHadMovedToTheLostShard(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, dir, archiver := archived(t, 2)
 	old.payRealms()
 	archiver.stop()
@@ -153,6 +155,7 @@ func TestARefillFillsTheRangesThatHadMovedToTheLostShard(t *testing.T) {
 
 func TestNodesRefillMovedRangesFromAStore(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	store, old := teststore.Start(t), start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	archive := []string{"s3://backups/archive", "--s3-endpoint", store.Endpoint}
 	old.run("feed", "--keep", "1h")

@@ -23,6 +23,7 @@ import (
 
 func TestRestoreKeepsTheContract(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old, ctx := start(t, launch.Settings{Nodes: 3, Shards: 4}), t.Context()
 	requests := []*catena.Txn{
 		catena.NewTxn("p").WithID(catena.NamedID("applied")).Add("gold", 5).Put("gone", nil),
@@ -79,6 +80,7 @@ func TestRestoreKeepsTheContract(t *testing.T) {
 // The new cluster's window is long enough to take the forgotten ID for a new one.
 func TestRestoreKeepsTheEdgeOfTheIDWindow(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 3, Shards: 2, IDWindow: time.Second})
 	forgotten := catena.NewTxn("p").Add("gold", 1)
 	old.commit(forgotten)
@@ -116,6 +118,7 @@ func fill(s *site, megabytes int) {
 
 func TestDamagedBackupIsRefusedBeforeAnythingIsWritten(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 3, Shards: 3})
 	fill(old, 1)
 	good := old.backup()
@@ -202,6 +205,7 @@ func pipeSecondRead(t *testing.T, path string, second func(io.Writer)) (repair f
 
 func TestInterruptedRestoreCarriesOn(t *testing.T) {
 	testcluster.Long(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 3, Shards: 2})
 	other := old.backup()
 	fill(old, 32)

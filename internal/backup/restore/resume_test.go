@@ -118,6 +118,7 @@ func gate(store *teststore.Store, method string, n int64) (reached <-chan struct
 
 func TestNodesUseAStoreThemselvesThroughEveryInterruption(t *testing.T) {
 	testcluster.Long(t)
+	testcluster.InjectsFaults(t)
 	store, old := teststore.Start(t), start(t, launch.Settings{Nodes: 4, Shards: 6})
 	fill(old, 12)
 	want, flags := old.records(), []string{"s3://backups/friday", "--s3-endpoint", store.Endpoint}
@@ -203,6 +204,7 @@ func TestNodesUseAStoreThemselvesThroughEveryInterruption(t *testing.T) {
 // Replicas that have flushed at different times order their expiring IDs differently.
 func TestAnotherReplicaTakesOverAmongTheExpiringIDs(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 3, Shards: 1})
 	var commits atomic.Int64
 	stop := keepRunning(t, 32, func(worker, _ int) error {
@@ -235,6 +237,7 @@ func TestAnotherReplicaTakesOverAmongTheExpiringIDs(t *testing.T) {
 
 func TestABackupStartsAgainOnlyIfItsCutIsOfNoUse(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	fill(old, 2)
 	node := old.Nodes()[0]

@@ -63,6 +63,7 @@ func (s *site) expectRetired() {
 
 func TestARetiredClusterNeverAnswersAgainAndKeepsItsData(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := start(t, launch.Settings{Nodes: 3, Shards: 2})
 	s.commit(catena.NewTxn("p").Add("gold", 7))
 	id := s.client.ClusterID()
@@ -97,6 +98,7 @@ func TestARetiredClusterNeverAnswersAgainAndKeepsItsData(t *testing.T) {
 
 func TestARetirementFailsUntilEveryServerHasStoredIt(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := start(t, launch.Settings{Nodes: 5, Shards: 2})
 	// The members' own ID now differs from the cluster's.
 	s.rebuildService("")

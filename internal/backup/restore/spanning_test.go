@@ -72,6 +72,7 @@ func checkExport(t *testing.T, export string, whole bool) {
 
 func TestCopiesHaveNoHalfOfACommit(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 3, Shards: 5})
 	stop := bazaar(t, old)
 	var dir string

@@ -40,6 +40,7 @@ func (s *site) loseShard(shard cluster.ShardID) {
 
 func TestARestoreFillsAShardThatWasLostAfterIt(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	fill(old, 1)
 	dir, want := old.backup(), old.records()
@@ -54,6 +55,7 @@ func TestARestoreFillsAShardThatWasLostAfterIt(t *testing.T) {
 
 func TestARestoreIntoAFrozenClusterFreezesAShardThatWasLost(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	dir, s := old.backup(), start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true})
 	s.run("freeze")
@@ -68,6 +70,7 @@ func TestARestoreIntoAFrozenClusterFreezesAShardThatWasLost(t *testing.T) {
 
 func TestARestoreKeepsAFreezeThatEveryShardHasLost(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	dir, s := old.backup(), start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1, AwaitRestore: true})
 	for _, step := range []struct {
@@ -92,6 +95,7 @@ func TestARestoreKeepsAFreezeThatEveryShardHasLost(t *testing.T) {
 
 func TestARestoreFailsIfAShardIsLostAfterItsLoad(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2})
 	fill(old, 1)
 	dir, want := old.backup(), old.records()
@@ -176,6 +180,7 @@ func TestACommandOfAnEarlierReleaseIsRefused(t *testing.T) {
 
 func TestABackupLeavesAHungHeadThatHasLeftTheChain(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := start(t, launch.Settings{Nodes: 4, Shards: 1})
 	s.run("wait")
 	head := must(s.Chain(t.Context(), 0))[0]
@@ -188,6 +193,7 @@ func TestABackupLeavesAHungHeadThatHasLeftTheChain(t *testing.T) {
 
 func TestStalledShardsKeepNoOtherOfTheirHeadFrozen(t *testing.T) {
 	testcluster.Long(t)
+	testcluster.InjectsFaults(t)
 	const shards = 72
 	s := start(t, launch.Settings{Nodes: 3, Replicas: 2, Shards: shards})
 	s.run("wait")
@@ -207,6 +213,7 @@ func TestStalledShardsKeepNoOtherOfTheirHeadFrozen(t *testing.T) {
 
 func TestVerifyEndsWhateverHangs(t *testing.T) {
 	t.Parallel()
+	testcluster.InjectsFaults(t)
 	for name, place := range map[string]int{"head": 0, "tail": 2} {
 		t.Run(name, func(t *testing.T) {
 			testcluster.Parallel(t)
@@ -228,6 +235,7 @@ func TestVerifyEndsWhateverHangs(t *testing.T) {
 
 func TestABackupAndARestoreReserveTheirMemory(t *testing.T) {
 	testcluster.Long(t)
+	testcluster.InjectsFaults(t)
 	old := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	fill(old, 24)
 	heads := old.heads()

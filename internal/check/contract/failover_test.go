@@ -17,6 +17,7 @@ import (
 
 func TestScriptsAcrossChangesOfHead(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	const changes = 3
 	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 6, Shards: 1}})
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)

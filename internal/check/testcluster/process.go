@@ -18,6 +18,8 @@ type Process struct {
 	run   *launch.Process
 	// paused and ended say what this package did to run.
 	paused, ended bool
+	// harmed says that it did either to any run.
+	harmed bool
 }
 
 // Start starts the process unless it is running. It does not wait for it to serve.
@@ -106,15 +108,21 @@ func (p *Process) markEnded() *launch.Process {
 	if !p.runningLocked() {
 		return nil
 	}
-	p.ended = true
+	p.ended, p.harmed = true, true
 	return p.run
+}
+
+func (p *Process) wasHarmed() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.harmed
 }
 
 func (p *Process) setPaused(paused bool, signal syscall.Signal) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.runningLocked() {
-		p.paused = paused
+		p.paused, p.harmed = paused, true
 		p.run.Signal(signal)
 	}
 }

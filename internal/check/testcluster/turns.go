@@ -20,11 +20,11 @@ import (
 // their clusters. Turns are shared by all tests with the same temporary folder, and their number follows the cores.
 //
 // Call it first, so that the wait takes nothing from the test's own time limits. A test whose
-// subtests are parallel calls t.Parallel and leaves this to them, since it would hold a turn that they wait for.
+// subtests are parallel calls t.Parallel and leaves this to them, since they would all share its turn.
 func Parallel(t *testing.T) {
 	t.Helper()
 	t.Parallel()
-	awaitTurn(t, "cores", turns())
+	TakeCores(t, 1)
 }
 
 // Long is Parallel for a test that takes more than about 10 s, which -short skips.
@@ -39,27 +39,46 @@ func Large(t *testing.T) {
 	t.Helper()
 	testsize.Long(t)
 	t.Parallel()
-	awaitTurn(t, "disk", 3)
-	awaitTurn(t, "cores", turns())
+	awaitTurns(t, "disk", 1, 3)
+	TakeCores(t, 1)
 }
 
-// A test's processes wait for much of the time, and take about a core.
-func turns() int { return 3 + runtime.NumCPU()*3/8 }
+var havingCores marks
 
-func awaitTurn(t *testing.T, kind string, count int) {
+// TakeCores waits until so many turns are the test's, unless it or a parent has some. A cluster's processes wait for
+// much of the time, and take about a core. With the race detector everything takes about twice as much.
+func TakeCores(t testing.TB, cores int) {
 	t.Helper()
-	dir := filepath.Join(os.TempDir(), fmt.Sprint("catena-turns-", os.Getuid()), kind)
-	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-		turn, err := takeTurn(dir, count)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if turn != nil {
-			t.Logf("waited %.1f s for its turn at the %s", time.Since(began).Seconds(), kind)
-			t.Cleanup(func() { _ = turn.Close() })
-			return
+	if havingCores.has(t) {
+		return
+	}
+	if DetectsRaces() {
+		cores *= 2
+	}
+	all := 3 + runtime.NumCPU()*3/8
+	awaitTurns(t, "cores", min(cores, all), all)
+	havingCores.add(t)
+}
+
+// awaitTurns lets one test at a time gather its turns, since two that each had some could wait for ever.
+func awaitTurns(t testing.TB, kind string, wanted, all int) {
+	t.Helper()
+	dir, began := filepath.Join(os.TempDir(), fmt.Sprint("catena-turns-", os.Getuid()), kind), time.Now()
+	await := func(dir string, count int) *os.File {
+		for ; ; time.Sleep(50 * time.Millisecond) {
+			if turn, err := takeTurn(dir, count); err != nil {
+				t.Fatal(err)
+			} else if turn != nil {
+				return turn
+			}
 		}
 	}
+	defer await(dir+"-gate", 1).Close()
+	for range wanted {
+		turn := await(dir, all)
+		t.Cleanup(func() { _ = turn.Close() })
+	}
+	t.Logf("waited %.1f s for its turn at the %s", time.Since(began).Seconds(), kind)
 }
 
 // takeTurn returns one of count files in dir with its lock, or nil if all are locked. A killed test's lock ends with it.
