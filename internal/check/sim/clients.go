@@ -96,6 +96,7 @@ func (r *replica) takeAnswer(a *attempt, reply []byte) {
 		r.counts[ReplaysAnswered]++
 	case o.Status == wire.Applied:
 		r.counts[WritesAnswered]++
+		r.pairs.note(a.request, r.trueTime())
 		r.shard.lastWrite = a.id
 	case o.Reason == wire.ReasonCancelled:
 		r.counts[Cancellations]++

@@ -5,7 +5,6 @@ import (
 
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
-	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
@@ -22,7 +21,7 @@ type answered struct {
 func (d *database) followEntry(x *execution, replies []answered, now *store.Now, payload []byte) {
 	entry, err := record.Describe(payload)
 	d.mustSucceed(err)
-	var decides []cross.Name
+	var decides *record.RecordDescription
 	var recorded wire.Version
 	var rows []wire.Value
 	followUpTo := func(version wire.Version, next *attempt) {
@@ -47,7 +46,7 @@ func (d *database) followEntry(x *execution, replies []answered, now *store.Now,
 				}
 			}
 			if r.Kind == "decision" {
-				decides = r.Attempts
+				decides = r
 			}
 		}
 	}
@@ -62,13 +61,15 @@ func (d *database) followEntry(x *execution, replies []answered, now *store.Now,
 			x.takeVersion(recorded, now)
 		}
 		if o := outcomeOf(a.reply); (decides != nil) != (a.id != 0 && a.request.Spans && o.Status == wire.Applied && !o.Replay) {
-			d.failf("%v gives request %d of shard %d the outcome %+v, and decides %x", d.peer, a.id, d.shard.id, o, decides)
+			d.failf("%v gives request %d of shard %d the outcome %+v, and decides %+v", d.peer, a.id, d.shard.id, o, decides)
 		}
 		if decides != nil {
-			for _, name := range decides {
-				d.serial.decided[name] = decision{a.request, entry.Time}
+			last := &x.steps[len(x.steps)-1]
+			last.request, last.attempts = d.serial.countedInParts(a.request, decides, now), decides.Attempts
+			for _, name := range decides.Attempts {
+				d.serial.decided[name] = decision{a.request, last.request, entry.Time}
 			}
-			x.steps[len(x.steps)-1].attempts, decides = decides, nil
+			decides = nil
 			d.counts[SpanningCommits]++
 		}
 	}
@@ -88,6 +89,9 @@ func (d *database) followPending(x *execution, now *store.Now, r *record.RecordD
 	if r.Kind == "hold of a write" && (x.after.frozen || x.after.isClosed(r.Partition) || now.Shortage.State == cluster.DiskExhausted) {
 		d.failf("%v prepares a write in %s, which takes none", d.peer, r.Partition)
 	}
+	if r.Kind == "hold of a write" {
+		x.steps = append(x.steps, step{hold: &hold{ticket{r.Attempts[0], r.Version}, lifetimesStart(now)}})
+	}
 	if r.Follows {
 		d.counts[FollowingHolds]++
 	}
@@ -102,7 +106,7 @@ func (d *database) followPending(x *execution, now *store.Now, r *record.RecordD
 		d.failf("%v applies a part in %s at the time %d, by which no head has decided it", d.peer, r.Partition, at)
 	}
 	d.checkPaidOnce(x, r.Partition, whole.request)
-	part := changesIn(whole.request, bytes.Clone(r.Partition))
+	part := changesIn(whole.counted, bytes.Clone(r.Partition))
 	if outcome := x.after.commit(part, now.Issuer, r.Version); outcome.Status != wire.Applied {
 		d.failf("%v applies a part in %s that now has the outcome %+v", d.peer, r.Partition, outcome)
 	}

@@ -131,7 +131,7 @@ func (s *modelState) write(id requestID, call *wire.Request, now *store.Now, fre
 	case call.Spans:
 		d := wire.NewDecoder(free.spanning)
 		if outcome.Decode(&d); outcome.Status == wire.Applied {
-			s.commit(changesIn(call, call.Partition), now.Issuer, free.version)
+			s.commit(changesIn(countedAt(call, now), call.Partition), now.Issuer, free.version)
 			outcome.Version, outcome.Got = s.version, d.Rest()
 		} else if outcome.Status > wire.Conflict {
 			return wire.Outcome{}
@@ -151,7 +151,7 @@ func (s *modelState) write(id requestID, call *wire.Request, now *store.Now, fre
 
 // countedAt turns a call's lifetimes into deadlines.
 func countedAt(call *wire.Request, now *store.Now) *wire.Request {
-	return plain.CountedFrom(call, wire.Deadline(now.Wall.Add(now.Lag).UnixMilli()))
+	return plain.CountedFrom(call, lifetimesStart(now))
 }
 
 func (s *modelState) commit(call *wire.Request, issuer cluster.Issuer, version wire.Version) wire.Outcome {

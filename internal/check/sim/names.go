@@ -58,7 +58,7 @@ func (app *application) drawCallWith(name reusedName) *wire.Request {
 	case app.chance(app.spanning):
 		app.drawSpanning(r)
 	case app.chance(0.3):
-		app.drawTransaction(app.drawSeen(app.shardOf(r.Partition), r.Partition)).encodeInto(r)
+		app.drawLocal(app.shardOf(r.Partition), r)
 	default:
 		ops(add(mint, -1), add(gold(0), 1)).encodeInto(r)
 	}

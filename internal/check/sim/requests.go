@@ -59,14 +59,10 @@ func (app *application) drawRequest(s *shard) requestID {
 	id := s.newRequest()
 	r := s.requests[id-1]
 	r.Kind, r.Partition = pick(app.random, wire.KindCommit, wire.KindCommit, wire.KindUpdate), app.drawPartition(s)
-	if app.expiring && app.chance(0.3) {
-		app.drawLifetimes().encodeInto(r)
-	} else if app.chance(app.spanning) {
+	if app.chance(app.spanning) {
 		app.drawSpanning(r)
-	} else if app.chance(app.spanning / 2) {
-		ops(credit(mint, -1), credit(gold(0), 1)).encodeInto(r)
 	} else if app.chance(0.9) {
-		app.drawTransaction(app.drawSeen(s, r.Partition)).encodeInto(r)
+		app.drawLocal(s, r)
 	}
 	if app.chance(0.7) {
 		const version7 = 7 << 12
@@ -76,6 +72,17 @@ func (app *application) drawRequest(s *shard) requestID {
 		r.Name = nil
 	}
 	return id
+}
+
+// drawLocal gives a write a body in its own partition.
+func (app *application) drawLocal(s *shard, r *wire.Request) {
+	seen := app.drawSeen(s, r.Partition)
+	b := ops(credit(mint, -1), credit(gold(0), 1))
+	if !app.chance(app.spanning / 2) {
+		b = app.drawTransaction(seen)
+	}
+	b.in(r, r.Partition, app.drawExtras(seen))
+	b.encodeInto(r)
 }
 
 // drawPartition makes the first the busiest.

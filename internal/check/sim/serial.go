@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -9,7 +10,9 @@ import (
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/cross"
+	"example.com/catena/internal/storage/store"
 	"example.com/catena/internal/storage/store/ids"
+	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn/plain"
 )
 
@@ -21,6 +24,8 @@ type serial struct {
 	// decided has each attempt that any head has decided, and owed those of committed decisions that their guests have yet to apply.
 	decided map[cross.Name]decision
 	owed    map[cross.Name]bool
+	// heldAt has the moment from which each committed hold counts lifetimes.
+	heldAt map[ticket]wire.Deadline
 	// changed lists the partitions of each step from one state of the cluster to the next.
 	changed [][]string
 	// exhaustedRuns counts the times that a head has run on an exhausted disk.
@@ -29,12 +34,39 @@ type serial struct {
 
 // decision has the shard time of its entry.
 type decision struct {
-	request *wire.Request
-	at      ids.Millis
+	// counted has deadlines in the place of the request's lifetimes.
+	request, counted *wire.Request
+	at               ids.Millis
+}
+
+type ticket struct {
+	attempt cross.Name
+	voucher wire.Version
+}
+
+type hold struct {
+	ticket
+	at wire.Deadline
+}
+
+// countedInParts turns a decided call's lifetimes into deadlines. A guest has counted its own when it took its hold.
+func (s *serial) countedInParts(call *wire.Request, decided *record.RecordDescription, now *store.Now) *wire.Request {
+	return plain.CountedBy(call, func(op *wire.Op) wire.Deadline {
+		if i := slices.IndexFunc(decided.Guests, func(guest []byte) bool { return bytes.Equal(guest, op.Partition) }); i >= 0 {
+			return s.heldAt[ticket{decided.Attempts[i], decided.Vouchers[i]}]
+		}
+		return lifetimesStart(now)
+	})
+}
+
+func lifetimesStart(now *store.Now) wire.Deadline {
+	return wire.Deadline(now.Wall.Add(now.Lag).UnixMilli())
 }
 
 func newSerial() serial {
-	return serial{history: map[string][]plain.Partition{}, decided: map[cross.Name]decision{}, owed: map[cross.Name]bool{}}
+	return serial{
+		history: map[string][]plain.Partition{}, decided: map[cross.Name]decision{}, owed: map[cross.Name]bool{}, heldAt: map[ticket]wire.Deadline{},
+	}
 }
 
 // unsettled is the version of a key that a guest has yet to write. No call may see it.
@@ -52,6 +84,8 @@ type step struct {
 	read *attempt
 	// restored has the partition that a restore leaves. Such a step has nothing else.
 	restored map[string]plain.Partition
+	// Nor has one that only takes a hold.
+	hold *hold
 }
 
 func (w *world) shardOf(partition []byte) *shard {
@@ -80,12 +114,14 @@ func (s *serial) set(next map[string]plain.Partition) {
 
 // runSerially follows an entry that has just committed.
 func (r *replica) runSerially(at cluster.Position, steps []step) {
-	if len(steps) == 0 || !r.isSerial() {
-		return
-	}
+	serial := len(steps) > 0 && r.isSerial()
 	for _, s := range steps {
 		var want []byte
 		switch {
+		case s.hold != nil:
+			r.serial.heldAt[s.hold.ticket] = s.hold.at
+		case !serial:
+			continue
 		case s.restored != nil:
 			r.serial.set(s.restored)
 		case s.reply == nil && s.attempts != nil:
@@ -98,7 +134,8 @@ func (r *replica) runSerially(at cluster.Position, steps []step) {
 				continue
 			}
 		default:
-			want = new(r.serial.commit(s.request, outcomeOf(s.reply).Version)).Append(nil)
+			// An outcome that has not applied shows no version, but its own writes had one.
+			want = new(r.serial.commit(s.request, cmp.Or(outcomeOf(s.reply).Version, unsettled))).Append(nil)
 			for _, name := range s.attempts {
 				r.serial.owed[name] = true
 			}

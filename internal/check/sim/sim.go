@@ -42,6 +42,7 @@ type Options struct {
 // Result says what a run did.
 type Result struct {
 	Counts Counts
+	Pairs  Pairs
 	// Elapsed is virtual time.
 	Elapsed time.Duration
 	// Err is the first broken rule, if any.
@@ -81,7 +82,7 @@ func (w *world) runToEnd() Result {
 		}
 		w.auditor.auditReplicas()
 	})
-	return Result{Counts: w.counts, Elapsed: w.now, Err: err}
+	return Result{Counts: w.counts, Pairs: w.pairs, Elapsed: w.now, Err: err}
 }
 
 // startMixes begins what goes on beside the clients for as long as there are faults.
@@ -103,6 +104,7 @@ type world struct {
 	random *rand.Rand
 	trace  io.Writer
 	counts Counts
+	pairs  Pairs
 
 	now    time.Duration
 	events eventQueue

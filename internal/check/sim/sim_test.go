@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/check/testsize"
 )
 
@@ -26,13 +27,16 @@ func TestMain(m *testing.M) {
 func TestFixedSeeds(t *testing.T) {
 	var (
 		total Counts
+		pairs Pairs
 		runs  errgroup.Group
 	)
 	results := make([]Result, 2500)
 	if testing.Short() {
 		results = results[:250]
 	}
-	runs.SetLimit(min(runtime.GOMAXPROCS(0), 6))
+	cores := min(runtime.GOMAXPROCS(0), 6)
+	testcluster.TakeCores(t, cores)
+	runs.SetLimit(cores)
 	for seed := range results {
 		runs.Go(func() error { results[seed] = Run(Options{Seed: uint64(seed)}); return nil })
 	}
@@ -42,6 +46,10 @@ func TestFixedSeeds(t *testing.T) {
 			t.Errorf("go run ./cmd/simulate --trace --seed %d: %v", seed, result.Err)
 		}
 		total.Add(result.Counts)
+		pairs.Add(result.Pairs)
+	}
+	if missing := pairs.Missing(); len(missing) > 0 && !testing.Short() {
+		t.Errorf("no applied call has had %q", missing)
 	}
 	for counter, n := range total {
 		if n < 170 && !testing.Short() {

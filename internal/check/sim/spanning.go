@@ -78,6 +78,7 @@ func (app *application) drawSpanning(r *wire.Request) {
 				b.in(r, p, ops(wire.Op{Code: wire.OpDeletePrefix, Key: []byte("gift/")}))
 			}
 		}
+		b.in(r, p, app.drawExtras(seen))
 	}
 	b.encodeInto(r)
 }
@@ -192,7 +193,8 @@ func (app *application) retryLost(s *shard, lost []committed) {
 	}
 	for _, c := range lost {
 		for _, step := range c.steps {
-			if r := step.request; step.attempts != nil && step.reply != nil {
+			if step.attempts != nil && step.reply != nil {
+				r := app.serial.decided[step.attempts[0]].request
 				for _, again := range [...]*wire.Request{r, app.drawOtherRun(r)} {
 					app.after(app.upTo(pick(app.random, 4*tick, time.Second)), func() { app.send(s, s.heads[len(s.heads)-1], requestIDIn(r), again) })
 				}

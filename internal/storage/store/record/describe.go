@@ -26,6 +26,9 @@ type RecordDescription struct {
 	Record Record
 	// Attempts has that of a hold, a release or a settlement, and those of a decision's guests.
 	Attempts []cross.Name
+	// Vouchers has those of a decision's guests, and Guests their partitions.
+	Vouchers []wire.Version
+	Guests   [][]byte
 	// Follows is that of a hold.
 	Follows bool
 	// ID is the row that a commit or the record of a named ID leaves, or deletes.
@@ -84,9 +87,9 @@ func (r *RecordDescription) describePending(c *Change) error {
 		r.Kind, r.Follows = "hold of a write", holds[0].Follows
 	}
 	for _, decision := range t.Decisions() {
-		r.Kind = "decision"
-		for _, g := range decision.Guests[1:] {
-			r.Attempts = append(r.Attempts, g.Name)
+		r.Kind, r.Attempts = "decision", nil
+		for _, g := range decision.Guests {
+			r.Attempts, r.Vouchers, r.Guests = append(r.Attempts, g.Name), append(r.Vouchers, g.Voucher), append(r.Guests, g.Partition)
 		}
 	}
 	return nil

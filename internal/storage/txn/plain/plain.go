@@ -174,12 +174,17 @@ func (p Partition) Read(r *wire.Request, version wire.Version) []byte {
 
 // CountedFrom returns a valid request with each lifetime replaced by the deadline that it gives at this moment.
 func CountedFrom(r *wire.Request, now wire.Deadline) *wire.Request {
+	return CountedBy(r, func(*wire.Op) wire.Deadline { return now })
+}
+
+// CountedBy is CountedFrom with a moment for each operation.
+func CountedBy(r *wire.Request, moment func(*wire.Op) wire.Deadline) *wire.Request {
 	counted := *r
 	counted.Ops = nil
 	var op wire.Op
 	for d := wire.NewDecoder(r.Ops); d.More(); {
 		if op.Decode(&d); op.Code == wire.OpPutFor || op.Code == wire.OpRenew {
-			op.N += int64(now)
+			op.N += int64(moment(&op))
 		}
 		counted.Ops = op.Append(counted.Ops)
 	}
