@@ -31,7 +31,7 @@ internal static class Relay
 
     private static async Task<JsonObject> WriteAsync(Client client, string call, JsonNode request)
     {
-        var (partition, id) = ($"{request["partition"]}", request["expiring_id"] is { } uuid ? RequestId.Expiring($"{uuid}") : $"{request["id"]}");
+        var (partition, id) = ($"{request["partition"]}", request["expiring_id"] is { } uuid ? RequestId.Expiring($"{uuid}") : RequestId.Named($"{request["id"]}"));
         var txn = new Txn(partition).WithId(id).Guard([.. Each(request, "guards").Select(ConditionOf)]);
         foreach (var op in Each(request, "ops")) Append(txn.In((string?)op["partition"] ?? partition), op);
         var result = await (call == "commit" ? client.CommitAsync(txn) : Flag(request, "peek") ? client.PeekAsync(partition, id) : client.ResolveAsync(partition, id));
