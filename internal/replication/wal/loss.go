@@ -92,13 +92,6 @@ func (s *Shard) dropLostLocked(span cluster.Span) {
 	s.noteLocked(kindLoss, appendSpan(nil, span))
 }
 
-// dropUnreadLocked comes before an entry is logged again. A start would keep the first record.
-func (s *Shard) dropUnreadLocked(seq cluster.Seq) {
-	if i := s.index.search(seq); i < len(s.index) && s.index[i].unread && s.index[i].First <= seq {
-		s.dropLostLocked(cluster.Span{First: seq, Last: seq})
-	}
-}
-
 func (t *track) scar() {
 	if t.file.scarred = true; t.table != nil {
 		t.table.scarred = true

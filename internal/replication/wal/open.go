@@ -132,7 +132,8 @@ func (c *checkpoint) replay(f *file, r *record) error {
 		}
 		fallthrough
 	case kindEntry:
-		if !h.index.has(r.Position) {
+		// A segment has a second record of an entry only if the first could not be read.
+		if !f.spill || !h.index.has(r.Position) {
 			h.index.add(f, r)
 		}
 	case kindHistory:

@@ -74,7 +74,6 @@ func (s *Shard) Append(e cluster.Entry) chain.Ticket {
 
 func (s *Shard) appendLocked(r *record, sum uint32) chain.Ticket {
 	l := s.log
-	s.dropUnreadLocked(r.Seq)
 	r.lead = leadOf(r.Seq, s.commit)
 	t := l.addLocked(r, sum)
 	if l.err != nil {

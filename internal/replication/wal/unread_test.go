@@ -160,3 +160,29 @@ func TestAnUnreadableEntryOutlastsEvictionAndCanBeLoggedAgain(t *testing.T) {
 		must(t, l.Close())
 	}
 }
+
+// A joiner logs the newest entries before it has the earlier ones.
+func TestLoggingAnUnreadableEntryAgainAsksNothingOfTheDatabase(t *testing.T) {
+	fs := failing(vfs.NewMem(), 0, 0)
+	o := testOptions(fs, nil)
+	l := mustOpen(t, o)
+	l.Shard(0).SaveHistory(cluster.History{Promised: 1, Table: cluster.EpochTable{{Epoch: 1, Seq: 1}}})
+	l.Shard(0).Append(sized(100, 2*blockSize))
+	must(t, l.Close())
+	l = mustOpen(t, o)
+	fs.end.Store(math.MaxInt64)
+	if entries, _ := l.Read(0, from(100), 1); len(entries) > 0 || len(l.Shard(0).Losses()) != 1 {
+		t.Fatal("the read has not failed")
+	}
+	fs.end.Store(0)
+	l.Shard(0).Append(sized(100, 2*blockSize))
+	for range 2 {
+		must(t, l.awaitAll())
+		if entries, err := l.Read(0, from(100), 1); len(entries) != 1 || err != nil || l.Shard(0).Floor() != 0 {
+			t.Errorf("it reads %d entries above the floor %d, with the error %v", len(entries), l.Shard(0).Floor(), err)
+		}
+		must(t, l.Close())
+		l = mustOpen(t, o)
+	}
+	must(t, l.Close())
+}
