@@ -45,6 +45,8 @@ type file struct {
 	fileID
 	// size is the least length that the file has on disk.
 	size uint32
+	// unsized is the error of a file that a start has found, and whose inode is unreadable. Its size is not known.
+	unsized error
 	// used is where its records end, and valid is their total size. The two
 	// differ only in a file that was salvaged.
 	used, valid uint32
@@ -264,11 +266,14 @@ func (l *Log) listFiles() ([]*file, error) {
 			continue
 		}
 		f := &file{fileID: id}
-		info, err := l.fs.Stat(l.path(f))
-		if err != nil {
+		switch info, err := l.fs.Stat(l.path(f)); {
+		case err == nil:
+			f.size = uint32(min(info.Size(), math.MaxUint32))
+		case durable.Unreadable(err):
+			f.unsized = blame(name, err)
+		default:
 			return nil, err
 		}
-		f.size = uint32(min(info.Size(), math.MaxUint32))
 		files = append(files, f)
 	}
 	return files, nil

@@ -54,6 +54,9 @@ func (d *folder) checkInPlace(f *file) error {
 // earlier result, which it may reuse. With errUnreadable it still returns the
 // content, in which the bad blocks are zeros.
 func (d *folder) load(f *file, n uint32, buf []byte) ([]byte, error) {
+	if f.unsized != nil {
+		return buf[:0], f.unsized
+	}
 	h, err := d.fs.Open(d.path(f))
 	if err != nil {
 		return buf[:0], blame(f.name(), err)
@@ -99,16 +102,28 @@ func (d *folder) removeFiles(files []*file, drafts ...draftID) error {
 			// That keeps it from becoming a spare.
 			remove = d.fs.RemoveAll
 		}
-		if err := remove(d.path(f)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := d.unlink(remove, d.path(f)); err != nil {
 			return err
 		}
 	}
 	for _, id := range drafts {
-		if err := d.fs.Remove(d.draftPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := d.unlink(d.fs.Remove, d.draftPath(id)); err != nil {
 			return err
 		}
 	}
 	return durable.SyncDir(d.fs, d.dir)
+}
+
+// unlink leaves a file whose inode is unreadable.
+func (d *folder) unlink(remove func(string) error, path string) error {
+	err := remove(path)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if _, looked := d.fs.Stat(path); durable.Unreadable(looked) {
+		return durable.Removed(err)
+	}
+	return err
 }
 
 // syncFile makes durable what a killed process left in the page cache.

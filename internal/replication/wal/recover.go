@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -25,7 +26,10 @@ const (
 func (l *Log) recoverIntact(found []*file) (_ *checkpoint, _ uint64, err error) {
 	sizes := map[fileID]uint32{}
 	for _, f := range found {
-		sizes[f.fileID] = f.size
+		if sizes[f.fileID] = f.size; f.unsized != nil {
+			// That is no evidence of a short file.
+			sizes[f.fileID] = math.MaxUint32
+		}
 	}
 	var data []byte
 	var unreadSpare error

@@ -14,7 +14,7 @@ func (l *Log) salvage(found []*file) (_ *checkpoint, unread bool, err error) {
 	defer func() { err = errors.Join(err, values.close()) }()
 	var data []byte
 	for _, f := range found {
-		f := &file{fileID: f.fileID, size: f.size}
+		f := &file{fileID: f.fileID, size: f.size, unsized: f.unsized}
 		data, err = l.load(f, f.size, data)
 		if f.scarred = errors.Is(err, errUnreadable); err != nil && !f.scarred {
 			return nil, false, err

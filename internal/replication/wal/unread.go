@@ -133,7 +133,13 @@ func (l *Log) undoCutShort(found []*file, witnessed place) ([]*file, error) {
 	if witnessed.segment > b.through || slices.ContainsFunc(after, func(f *file) bool { return f.number > b.through+1 }) {
 		return found, nil
 	}
-	if err := l.removeFiles(after); err != nil {
+	for _, f := range after {
+		// None may stay, since the next segment takes its number.
+		if err := l.fs.RemoveAll(l.path(f)); err != nil {
+			return nil, err
+		}
+	}
+	if err := durable.SyncDir(l.fs, l.dir); err != nil {
 		return nil, err
 	}
 	l.bookmarks = l.bookmarks[:n-1]

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/catena/internal/base/protocol/cluster"
 )
@@ -185,4 +186,31 @@ func TestLoggingAnUnreadableEntryAgainAsksNothingOfTheDatabase(t *testing.T) {
 		l = mustOpen(t, o)
 	}
 	must(t, l.Close())
+}
+
+func TestAFileWithABadInodeStopsNoStartAndLeavesNoVerdict(t *testing.T) {
+	seeds(t, 2, func(t *testing.T, seed uint64) {
+		r, mem := newRig(seed), vfs.NewCrashableMem()
+		r.drafting = seed%2 == 1
+		must(t, errors.Join(r.open(mem, func(error) {}), r.steps(120), r.log.Close()))
+		names, err := mem.List(r.log.dir)
+		must(t, err)
+		for _, name := range names {
+			disk := mem.CrashClone(vfs.CrashCloneCfg{})
+			bad := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if strings.HasSuffix(op.Path, name) {
+					return syscall.EBADMSG
+				}
+				return nil
+			}))
+			for range 2 {
+				must(t, mustOpen(t, testOptions(bad, nil)).Close())
+			}
+			l := mustOpen(t, testOptions(disk, nil))
+			got, err := observe(l)
+			if err := errors.Join(err, r.now.allows(got), l.Close()); err != nil || l.Damaged() {
+				t.Fatalf("once %s is readable again, damaged is %v: %v", name, l.Damaged(), err)
+			}
+		}
+	})
 }

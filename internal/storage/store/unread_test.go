@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"math"
 	"os"
 	"path/filepath"
@@ -52,5 +53,44 @@ func TestReadErrorsAtAStartLeaveNoVerdict(t *testing.T) {
 			}
 			check(t, r.Close())
 		}
+	}
+}
+
+// badInode fails every call that has to look one file up, wherever its folder has gone.
+type badInode struct{ inode os.FileInfo }
+
+func (b badInode) MaybeError(op errorfs.Op) error {
+	if info, err := os.Stat(op.Path); err == nil && os.SameFile(info, b.inode) {
+		return &os.PathError{Op: "look up", Path: op.Path, Err: syscall.EBADMSG}
+	}
+	return nil
+}
+
+func (badInode) String() string { return "a bad inode" }
+
+func TestAFileWithABadInodeCostsAtMostItsReplica(t *testing.T) {
+	whole, _ := closedReplica(t)
+	whole.open()
+	copied := whole.snapshot()
+	check(t, whole.Close())
+	for _, name := range filesUnder(t, whole.dir) {
+		t.Run(name, func(t *testing.T) {
+			dir := filepath.Join(t.TempDir(), "0")
+			check(t, os.CopyFS(dir, os.DirFS(whole.dir)))
+			bad := badInode{inode: must(os.Stat(filepath.Join(dir, "db-1", name)))}
+			e := newEnv(t, errorfs.Wrap(vfs.Default, bad), 8<<20)
+			check(t, e.Expect(dir, 2))
+			r := openReplica(t, e, dir)
+			for range 2 {
+				if !r.Damaged() && string(r.get("b").Bytes) != "b" {
+					t.Error("the replica passes for sound, and lacks its key")
+				}
+				r.install(bytes.NewReader(copied))
+				if r.reopen(); r.Damaged() {
+					t.Fatal("the new copy is damaged")
+				}
+			}
+			check(t, r.Erase())
+		})
 	}
 }

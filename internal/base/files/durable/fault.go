@@ -26,11 +26,22 @@ func Lost(err error) bool {
 	return !ofSync(err) && errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCutShort) || Unreadable(err)
 }
 
-// Unreadable reports whether the error of a read says that the disk cannot give
-// those bytes back: a bad sector, or a checksum of the device or file system that fails.
+// errUnclean is Linux's EUCLEAN, which ext4 and XFS give for an inode or a map of blocks that makes no sense.
+const errUnclean = syscall.Errno(117)
+
+// Unreadable reports whether the error of a read, or of a look at a file's name, says that the disk cannot give
+// those bytes or that inode back: a bad sector, or a check of the device or file system that fails.
 func Unreadable(err error) bool {
 	errno, _ := errors.AsType[syscall.Errno](err)
-	return !ofSync(err) && (errno == syscall.EIO || errno == syscall.ENODATA || errno == syscall.EILSEQ || errno == syscall.EBADMSG)
+	return !ofSync(err) && (errno == syscall.EIO || errno == syscall.ENODATA || errno == syscall.EILSEQ || errno == syscall.EBADMSG || errno == errUnclean)
+}
+
+// Removed takes the error of a removal. It drops that of a file whose inode is unreadable: only a repair of the file system removes its name.
+func Removed(err error) error {
+	if Unreadable(err) {
+		return nil
+	}
+	return err
 }
 
 // SyncFailure is the error of a sync. The kernel may have dropped what it could not write, and a

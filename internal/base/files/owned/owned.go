@@ -13,6 +13,8 @@ import (
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/catena/internal/base/files/durable"
 )
 
 // Decimal matches a number as fmt writes it. "007" and "+7" are somebody else's.
@@ -39,11 +41,11 @@ func (n Names) List(fsys vfs.FS, dir string) ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return !n.Has(name) }), err
 }
 
-// Remove deletes the names of this kind in dir, with all that is in them.
+// Remove deletes the names of this kind in dir, with all that is in them, as far as that is readable.
 func (n Names) Remove(fsys vfs.FS, dir string) error {
 	names, err := n.List(fsys, dir)
 	for _, name := range names {
-		err = errors.Join(err, fsys.RemoveAll(fsys.PathJoin(dir, name)))
+		err = errors.Join(err, durable.Removed(fsys.RemoveAll(fsys.PathJoin(dir, name))))
 	}
 	return err
 }

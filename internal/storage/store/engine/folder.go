@@ -53,6 +53,10 @@ func (e *Env) databaseDir(shardDir string, number int) string {
 	return e.FS.PathJoin(shardDir, databasePrefix+strconv.Itoa(number))
 }
 
+func (e *Env) erasedDir(shardDir string) string {
+	return e.FS.PathJoin(shardDir, erasedPrefix+rand.Text())
+}
+
 func (e *Env) scratchDir(shardDir string, purpose Purpose) string {
 	return e.FS.PathJoin(shardDir, scratchPrefix+string(purpose)+"-"+rand.Text())
 }
@@ -177,7 +181,7 @@ func (s *Tenant) EraseFolder() error {
 	if err != nil {
 		return err
 	}
-	erased := e.FS.PathJoin(s.dir, erasedPrefix+rand.Text())
+	erased := e.erasedDir(s.dir)
 	if err := e.FS.Rename(e.databaseDir(s.dir, number), erased); err != nil {
 		return err
 	}

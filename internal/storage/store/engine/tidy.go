@@ -103,7 +103,14 @@ func (e *Env) removeDatabase(dir string) error {
 	if err := databaseFiles.Vacate(e.FS, dir); err != nil {
 		return err
 	}
-	return durable.SyncDir(e.FS, e.FS.PathDir(dir))
+	// A file that could not be removed must not pass for a database.
+	parent := e.FS.PathDir(dir)
+	if left, _ := databaseFiles.List(e.FS, dir); len(left) > 0 {
+		if err := e.FS.Rename(dir, e.erasedDir(parent)); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDir(e.FS, parent)
 }
 
 func (e *Env) removeCopies(shardDir string) error {
