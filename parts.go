@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/catena/internal/base/protocol/changes"
 	"example.com/catena/internal/base/protocol/wire"
@@ -47,6 +48,7 @@ func (r *restores) decodeParts(pages []changes.Page) ([]Transaction, error) {
 	})
 	parts := all[:0]
 	for i, part := range all {
+		part.Waited = time.UnixMilli(applied[i]).Sub(part.Time)
 		stretches, restored := r.inForce[part.Partition]
 		if !restored || slices.ContainsFunc(stretches, func(s changes.Stretch) bool { return s.Has(wire.Version(part.Version), applied[i]) }) {
 			parts = append(parts, part)

@@ -15,6 +15,8 @@ type Transaction struct {
 	Version Version
 	// Time is when its shard ran it. It never falls within a partition.
 	Time time.Time
+	// Waited is set only by Client.EachPart, for a guest's part: it was applied so long after Time.
+	Waited time.Duration
 	// ID is zero for a snapshot and for an expiry.
 	ID ID
 	// Partitions is set if the commit named several. The first is its home, to which the ID belongs.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -28,49 +27,82 @@ type jointCommit struct {
 	id   catena.ID
 }
 
-// uneven has the commits whose parts are not all there equally often. A retry after a loss applies some of them again.
-type uneven map[jointCommit]*jointParts
+// uneven has the commits that lack a part, by their IDs. A name can have several, and a retry after a loss can apply some parts again.
+type uneven map[jointCommit][]*jointParts
 
+// jointParts is what has been seen of one commit.
 type jointParts struct {
-	first time.Time
-	// counts goes by the list of partitions, which may differ between the uses of an ID.
-	counts map[string][]int
+	partitions []string
+	seen       []bool
+	// The home has run it between these two times. That is after its call came there, and before any guest applied a part.
+	from, until time.Time
+	first       time.Time
 }
+
+// arrivalError is how late a guest may date a call's arrival, since that goes by clocks.
+const arrivalError = 3 * time.Second
 
 func commitOf(part *catena.Transaction) jointCommit { return jointCommit{part.Partitions[0], part.ID} }
 
+func appliedAt(part *catena.Transaction) time.Time { return part.Time.Add(part.Waited) }
+
+// add gives a part to the earliest commit that can have it. So the parts of each partition must come in their order.
 func (u uneven) add(part *catena.Transaction) {
-	commit := commitOf(part)
-	p := u[commit]
-	if p == nil {
-		p = &jointParts{first: part.Time, counts: map[string][]int{}}
-		u[commit] = p
+	id, place := commitOf(part), slices.Index(part.Partitions, part.Partition)
+	from, until := part.Time, appliedAt(part)
+	if place > 0 {
+		from = from.Add(-arrivalError)
 	}
-	if part.Time.Before(p.first) {
-		p.first = part.Time
+	i := slices.IndexFunc(u[id], func(p *jointParts) bool {
+		return slices.Equal(p.partitions, part.Partitions) && !p.seen[place] && !from.After(p.until) && !until.Before(p.from)
+	})
+	if i < 0 {
+		i = len(u[id])
+		u[id] = append(u[id], &jointParts{part.Partitions, make([]bool, len(part.Partitions)), from, until, part.Time})
 	}
-	list := fmt.Sprintf("%q", part.Partitions)
-	if p.counts[list] == nil {
-		p.counts[list] = make([]int, len(part.Partitions))
-	}
-	counts := p.counts[list]
-	if counts[slices.Index(part.Partitions, part.Partition)]++; slices.Min(counts) == slices.Max(counts) {
-		delete(p.counts, list)
-	}
-	if len(p.counts) == 0 {
-		delete(u, commit)
+	p := u[id][i]
+	p.from = slices.MaxFunc([]time.Time{p.from, from}, time.Time.Compare)
+	p.until = slices.MinFunc([]time.Time{p.until, until}, time.Time.Compare)
+	p.first = slices.MinFunc([]time.Time{p.first, part.Time}, time.Time.Compare)
+	if p.seen[place] = true; !slices.Contains(p.seen, false) {
+		u.drop(id, func(other *jointParts) bool { return other == p })
 	}
 }
 
-func findUneven(ctx context.Context, client *catena.Client, from catena.Start) (uneven, error) {
-	suspects, found := uneven{}, uneven{}
+func (u uneven) drop(id jointCommit, which func(*jointParts) bool) {
+	if u[id] = slices.DeleteFunc(u[id], which); len(u[id]) == 0 {
+		delete(u, id)
+	}
+}
+
+// unevenSince sorts the parts, since those of a partition that has moved come from two shards.
+func unevenSince(parts []catena.Transaction, since time.Time) uneven {
+	slices.SortStableFunc(parts, func(a, b catena.Transaction) int { return appliedAt(&a).Compare(appliedAt(&b)) })
+	found := uneven{}
+	for i := range parts {
+		found.add(&parts[i])
+	}
+	for id := range found {
+		found.drop(id, func(p *jointParts) bool { return p.first.Before(since) })
+	}
+	return found
+}
+
+func findUneven(ctx context.Context, client *catena.Client, from catena.Start, since time.Time) (uneven, error) {
+	suspects := uneven{}
 	err := client.EachPart(ctx, from, func(part *catena.Transaction) error { suspects.add(part); return nil })
 	if err != nil || len(suspects) == 0 {
-		return found, err
+		return nil, err
 	}
 	// Those that were under way get the time to end.
 	sleep.For(ctx, partsApart)
-	return found, suspects.eachPart(ctx, client, from, func(part *catena.Transaction) error { found.add(part); return nil })
+	var parts []catena.Transaction
+	err = suspects.eachPart(ctx, client, from, func(part *catena.Transaction) error {
+		parts = append(parts, *part)
+		parts[len(parts)-1].Changes = nil
+		return nil
+	})
+	return unevenSince(parts, since), err
 }
 
 func (u uneven) eachPart(ctx context.Context, client *catena.Client, from catena.Start, visit func(*catena.Transaction) error) error {
@@ -93,13 +125,12 @@ func (c *halfAppliedCommand) Run(ctx context.Context, console *Console) error {
 	return c.withClient(func(client *catena.Client) error {
 		var tooOld error
 		from := catena.FromTime(since.Add(-partsApart))
-		found, err := findUneven(ctx, client, from)
+		found, err := findUneven(ctx, client, from, since)
 		if errors.Is(err, catena.ErrTooOld) {
 			console.note("catena: warning: some parts since then were dropped, lost or not imported, and count as lacking: %v", err)
 			from, tooOld = catena.FromOldest(), err
-			found, err = findUneven(ctx, client, from)
+			found, err = findUneven(ctx, client, from, since)
 		}
-		maps.DeleteFunc(found, func(_ jointCommit, p *jointParts) bool { return p.first.Before(since) })
 		switch {
 		case err != nil:
 			return err
@@ -119,6 +150,10 @@ func (c *halfAppliedCommand) Run(ctx context.Context, console *Console) error {
 		if err != nil {
 			return err
 		}
-		return codedError{fmt.Errorf("%d commits may be half applied, or applied twice in part; the lines are the parts that were applied", len(found)), exitMismatch}
+		split := 0
+		for _, commits := range found {
+			split += len(commits)
+		}
+		return codedError{fmt.Errorf("%d commits may be half applied, or applied twice in part; the lines are the parts that were applied under their IDs", split), exitMismatch}
 	})
 }
