@@ -16,7 +16,7 @@ func (v *view) remnantNames(r *request) [][]byte {
 		names = append(names, record.Level1RemnantName(r.Partition, r.Name), record.RemnantName(nil))
 	}
 	if row, err := v.namedRow(names[0]); err == nil && row.Bytes != nil && row.Deadline == 0 {
-		names = append(names, record.ErasureName(r.Name))
+		names = append(names, record.ErasureName(r.Name), record.ErasureName(names[0]))
 	}
 	return names
 }
@@ -67,7 +67,12 @@ func (x *callExecution) adoptRemnant(r *request, row *wire.Value) error {
 		return err
 	}
 	x.leaveBehind(earliest)
-	if m := record.RemnantIn(row).Join(record.RemnantIn(r.Verdict)); m != record.RemnantIn(row) {
+	m := record.RemnantIn(row).Join(record.RemnantIn(r.Verdict))
+	if m.Erased != 0 && m.Erased < m.From {
+		// One of them is from release 0.7.0, whose only record of an erasure was its From. The name of its ID is not known here.
+		x.log(record.ErasureRow(r.Partition, r.Name, m.Erased))
+	}
+	if m != record.RemnantIn(row) {
 		x.log(&record.NamedID{Partition: r.Partition, Name: r.Name, Verdict: record.RemnantValueAt(m, record.LevelOfID(r.Verdict))})
 	}
 	return nil

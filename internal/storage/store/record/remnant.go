@@ -78,7 +78,7 @@ func ErasureRow(partition, name []byte, erased ids.Millis) *NamedID {
 	return &NamedID{partition, ErasureName(name), RemnantValue(ids.Remnant{Fence: ids.Fence{From: erased}, Until: ids.Never, Erased: erased})}
 }
 
-// ErasureName returns that of the ErasureRow. Only a name whose remnant is for good has one.
+// ErasureName returns that of the ErasureRow. Only a name whose remnant is for good has one. An import makes it from the RemnantName.
 func ErasureName(name []byte) []byte {
 	return new(sha256.Sum256(append([]byte("the erasure of an ID"), name...)))[:]
 }
