@@ -52,6 +52,8 @@ func (d *database) checkLoss(x *execution, a *attempt, now *store.Now, got *wire
 		if !d.mayBeUnchecked || known && (len(r.Name) > 0 || x.after.verdict(a.id).outcome.Status == wire.Applied) || !d.wasDecided(r) {
 			d.failf("%v says that request %d of shard %d may be lost, and no guest has applied it", d.peer, a.id, d.shard.id)
 		}
+	case store.NeedsBeginning:
+		return d.unsureBefore != 0 && r.Kind == wire.KindUpdate && callerOf(r) == caller{} && x.after.verdict(a.id) == nil
 	default:
 		return false
 	}
@@ -75,7 +77,7 @@ func (d *database) followGap(x *execution, a *attempt, now *store.Now) bool {
 	case live != nil:
 		return live.call.Kind == wire.KindResolve && (unsure(r) || unsure(live.call))
 	case r.Kind != wire.KindResolve:
-		return (r.Spans || r.Kind == wire.KindUpdate) && beginningOf(r) < d.unsureBefore
+		return (r.Spans || r.Kind == wire.KindUpdate) && beginningOf(r) < d.unsureBefore || r.Kind == wire.KindUpdate && len(r.Name) > 0 && unsure(r)
 	default:
 		left := x.after.write(a.id, r, now, freedom{})
 		if len(r.Name) == 0 {

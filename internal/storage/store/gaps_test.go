@@ -8,6 +8,7 @@ import (
 	"example.com/catena/internal/base/protocol/changes"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/check/knownbug"
 	"example.com/catena/internal/storage/store/feed"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
@@ -142,5 +143,61 @@ func TestAShardInheritsNoBoundFromTheFuture(t *testing.T) {
 		if _, err := o.ExecuteRecord(&step, o.now()); !errors.Is(err, record.ErrAhead) {
 			t.Errorf("%+v gave %v", step, err)
 		}
+	}
+}
+
+// losesHomeBehindGap has an update pay a guest whose parts are then gone.
+func losesHomeBehindGap(t *testing.T, first *wire.Request) *branches {
+	b := newBranches(t)
+	if status := b.sendAs(first); status != wire.Applied {
+		t.Fatalf("the first run got the status %d", status)
+	}
+	b.guest = b.guest.exported(t)
+	b.recoverHome(t)
+	return b
+}
+
+func prizeFor(guest string, began time.Time) *wire.Request {
+	r := commitAt(began, 1, add("prizes", 1), in(guest, credit("gold", 100)))
+	r.Kind, r.Spans, r.Name, r.Began = wire.KindUpdate, true, []byte("prize"), began.UnixMilli()
+	return r
+}
+
+func TestBehindAGapNoUpdateRunsAgainForBeingUndatedOrFast(t *testing.T) {
+	fast := startClock.Wall.Add(50 * time.Second)
+	b := losesHomeBehindGap(t, prizeFor("winner", fast))
+	if status := b.sendAs(prizeFor("runner-up", fast)); status != wire.TooOld {
+		t.Errorf("the call from a fast clock got the status %d", status)
+	}
+	other := prizeFor("runner-up", time.UnixMilli(wire.BeginAt(b.home.replies[b.home.tags])))
+	if other.Name = []byte("another prize"); b.sendAs(other) != wire.Applied {
+		t.Error("a new call that takes the offer does not run")
+	}
+	b.wait(time.Hour - time.Second)
+	undated := prizeFor("runner-up", b.home.clock.Wall)
+	if undated.Undated = true; b.sendAs(undated) != wire.TooOld {
+		t.Error("an undated call runs")
+	}
+}
+
+func TestBehindAGapNoOtherCallPaysASecondGuest(t *testing.T) {
+	unnamed := func(guest string) *wire.Request {
+		r := prizeFor(guest, startClock.Wall.Add(50*time.Second))
+		r.Name, r.Began = nil, 0
+		return r
+	}
+	for way, calls := range map[string][2]*wire.Request{
+		"a new delivery":                   {prizeFor("winner", startClock.Wall), prizeFor("runner-up", startClock.Wall.Add(2*time.Minute))},
+		"an expiring ID from a fast clock": {unnamed("winner"), unnamed("runner-up")},
+	} {
+		t.Run(way, func(t *testing.T) {
+			b := losesHomeBehindGap(t, calls[0])
+			b.wait(2 * time.Minute)
+			var broken error
+			if b.sendAs(calls[1]) == wire.Applied {
+				broken = errors.New("it has paid")
+			}
+			knownbug.Shows(t, "an incomplete check misses the traces of a lost commit", broken)
+		})
 	}
 }

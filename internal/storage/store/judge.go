@@ -23,11 +23,14 @@ var (
 // Undone is the message for an ID whose commit a restore has taken back.
 const Undone = "a restore of the partition has undone this ID's commit, and the ID never runs again"
 
+// NeedsBeginning is that for an undated call which may be a repeat.
+const NeedsBeginning = "the ID has had an outcome that has ended or was forgotten, or a recovery may have lost one; a new call with it needs began_at_ms"
+
 var refusals = [...]error{
 	ids.Expired:        errTooOld,
 	ids.Repeat:         tooOld("this call may be from before its ID last ended, or was forgotten or resolved"),
 	ids.Ahead:          errClockAhead,
-	ids.NeedsBeginning: tooOld("the ID has had an outcome that has ended or was forgotten; a new call with it needs began_at_ms"),
+	ids.NeedsBeginning: tooOld(NeedsBeginning),
 	ids.OtherBody:      errIDReused,
 	ids.Hidden:         errOutOfSight,
 	ids.Undone:         tooOld(Undone),

@@ -86,6 +86,22 @@ func TestAThawEndsALostKeepNoEarlierThanItsPrepareAllows(t *testing.T) {
 	knownbug.Shows(t, olderHome, broken)
 }
 
+func TestAfterALossAFastClockPassesNoTraceEarly(t *testing.T) {
+	b := newBranches(t)
+	b.start(longKeep)
+	b.wait(slowVotes)
+	b.exchange()
+	b.exchange()
+	b.recoverHome(t)
+	b.wait(startClock.Wall.Add(longKeep + slowVotes/2).Sub(b.home.clock.Wall))
+	b.ahead = ids.MaxAhead
+	var broken error
+	if status := b.send(longKeep); status != wire.TooOld {
+		broken = fmt.Errorf("a delivery within the keep from the outcome got the status %d", status)
+	}
+	knownbug.Shows(t, "a trace's minute serves both the votes and a fast clock", broken)
+}
+
 func TestAfterALossAThawEndsNoKeepEarly(t *testing.T) {
 	for name, hear := range losses {
 		t.Run(name, func(t *testing.T) {
@@ -219,10 +235,13 @@ func TestANameThatRelease07HasFreedStaysFreeAfterARestoreOrAnImport(t *testing.T
 			replace(b)
 			b.sweepAfter(time.Hour)
 			broken := b.isFree()
-			if broken != nil {
+			if way == "import" {
+				check(t, broken)
+				return
+			} else if broken != nil {
 				b.freeByHand()
 			}
-			knownbug.Shows(t, "a later remnant bars a name that release 0.7.0 had freed", broken)
+			knownbug.Shows(t, "a restore bars a name that release 0.7.0 had freed", broken)
 		})
 	}
 }

@@ -9,9 +9,11 @@ import (
 
 // update makes one run of the one update, which pays that partition. The status has the bit of a replay.
 func (b *branches) update(payee string) wire.Status {
+	return b.sendAs(prizeFor(payee, startClock.Wall.Add(b.ahead)))
+}
+
+func (b *branches) sendAs(r *wire.Request) wire.Status {
 	o := b.home
-	r := commitAt(startClock.Wall, 1, add("prizes", 1), in(payee, credit("gold", 100)))
-	r.Kind, r.Spans, r.Name, r.Began = wire.KindUpdate, true, []byte("prize"), startClock.Wall.Add(b.ahead).UnixMilli()
 	o.tags++
 	o.work([]Call{{Tag: o.tags, Arrived: o.clock.Mono, Deadline: o.clock.Mono + time.Hour, Request: r.Append(nil)}}, nil)
 	b.exchange()

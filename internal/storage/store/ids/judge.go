@@ -80,7 +80,7 @@ const (
 	Repeat
 	// Ahead is for a call that began over MostAhead past the shard's clocks.
 	Ahead
-	// NeedsBeginning is for an undated call whose name has had another use.
+	// NeedsBeginning is for an undated call whose name has had another use, or may have had one in the last hour.
 	NeedsBeginning
 	// OtherBody, Hidden and Undone are as in Outcome, and Copied is for an ID with a marker.
 	OtherBody
@@ -130,6 +130,11 @@ func Judge(c *Call, s *State) Ruling {
 		return ruling
 	case !c.Named && c.Began < s.Clock-s.Window:
 		return Ruling{Answer: Expire}
+	// An update's lost run may have had other guests, so no trace would stop this one.
+	case c.Kind == wire.KindUpdate && c.Dated && c.MayPrecede(s.CancelsFrom()):
+		return Ruling{Answer: Unsure, Offer: max(s.CancelsFrom(), s.Time)}
+	case c.Kind == wire.KindUpdate && c.Named && !c.Dated && s.Unsure != 0 && min(s.Time, s.Clock) < s.Unsure+RemnantLife:
+		return Ruling{Answer: NeedsBeginning}
 	case c.Kind == wire.KindResolve && c.MayPrecede(s.CancelsFrom()):
 		return Ruling{Answer: Stop}
 	case c.Kind == wire.KindResolve:
@@ -222,8 +227,8 @@ func (s *State) Fence() Fence {
 // RemnantLife of that, so Earliest counts only up to then.
 func (s *State) Forgotten() Millis { return min(s.Earliest, s.Time-RemnantLife) }
 
-// CancelsFrom returns when a call must have begun, by any clock that a shard accepts, to be told that it never ran. Runs are
-// barred for a minute less, since that minute would stop every trade. The guests' traces stop a fast clock's repeat with the same guests.
+// CancelsFrom returns when a call must have begun, by any clock that a shard accepts, to be told that it never ran. An update with a name
+// must pass it too, and is offered it. An expiring ID can take no offer, so there that minute would stop every update.
 func (s *State) CancelsFrom() Millis {
 	if s.Unsure == 0 {
 		return 0
