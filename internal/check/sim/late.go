@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/catena/internal/base/protocol/cluster"
@@ -133,7 +134,9 @@ func (au *auditor) observeRecord(r *state.ShardRecord) {
 	au.observeEvidence(s, r)
 	for _, a := range r.Alarms {
 		n := au.byName[a.Node]
-		if !slices.Contains(s.alarms, a.Write) && !s.hasCause(a) {
+		// Such a folder cannot show that no recovery has left its writes out, and its alarm says just that.
+		untraced := au.disaster.forgotMemos && a.Vague && strings.Contains(a.Reason, "a release that did not record")
+		if !slices.Contains(s.alarms, a.Write) && !s.hasCause(a) && !untraced {
 			au.failf("%s has a false alarm for shard %d: %s", n.name, s.id, a.Reason)
 		}
 		if a.Discard {

@@ -23,6 +23,8 @@ type disaster struct {
 	operating bool
 	// rebuildKnewRacks is set if a node that asked for the last rebuild knew of three racks.
 	rebuildKnewRacks bool
+	// forgotMemos is set once the folders have been made those of a release that kept none.
+	forgotMemos bool
 	// admittedBy has the planner that each node last registered with. A rebuild replaces it within a term.
 	admittedBy map[*node]*plan.Planner
 }
@@ -104,6 +106,7 @@ func (ds *disaster) forgetMemos() {
 		return
 	}
 	ds.logf("the folders have no memos")
+	ds.forgotMemos = true
 	for _, n := range ds.nodes {
 		for _, d := range [...]*disk{&n.disk, &n.image} {
 			d.memos, d.binding.Settings = nil, cluster.Settings{}
