@@ -117,6 +117,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [late-nodes](late-nodes.md) | A late node is not a failed one. *Superseded in part* |
 | [forced-recoveries](forced-recoveries.md) | One rule for every forced recovery |
 | [traces-go-home](traces-go-home.md) | After a forced recovery, a home learns what its guests applied. *Superseded in part* |
+| [clocks-and-traces](clocks-and-traces.md) | Wrong clocks in the check, and traces of undated calls |
 | [one-history-after-a-restart](one-history-after-a-restart.md) | What a restarted or rebuilt service waits for, and why an operator's word lapses |
 | [checked-bytes](checked-bytes.md) | Checksums on the wire and along the chain |
 | [read-errors-that-pass](read-errors-that-pass.md) | Why a failed read leaves no verdict, and how a later start takes the data up |

@@ -8,6 +8,6 @@ Area: several partitions. State: open.
 
 **Cause.** The home told the guest of the other use by a time, which also covered the lost one.
 
-**Fix.** A home that knows of a loss [no longer does so](../a-home-that-has-had-a-loss.md). The bug remains where an import or a copy has made a home older than its guests, and no shard knows of a loss.
+**Fix.** A home that knows of a loss [no longer does so](../a-home-that-has-had-a-loss.md). Two of the three ways [have since gone altogether](undated-trace-has-no-end.md). The third, of two uses that end together, remains where an import or a copy has made a home older than its guests, and no shard knows of a loss.
 
 **Test.** `TestTheEndOfAnUndatedUseFreesNoGuestThatComesBackLater`, `TestErasingAUseFromLevel1LiftsNoTraceOfALaterOne`, `TestAfterALossAThawEndsNoKeepEarly` and `TestAnImportStoresNoIDBeforeItsShardHasTheLoss`.

@@ -5,7 +5,7 @@ package ids
 
 // Trace is what a guest keeps of a named ID whose commit has changed it. The zero value is none.
 type Trace struct {
-	// Began is when the call began, and End a time by which the ID ends, or zero for never.
+	// Began is when the call began, or else when its home sent it, and End a time by which the ID ends, or zero for never.
 	// That is MostAhead past the keep, counted from the Prepare, which allows for the wait for the outcome and for fast clocks.
 	Began, End Millis
 }
