@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"example.com/catena"
 )
@@ -19,16 +20,18 @@ func isProxied(r *http.Request) bool {
 const otherTries = "a proxy may have sent this write more than once, and this try got: "
 
 // doubt returns what the caller may be told of a write that failed with err. This node knows
-// only its own try, so behind a proxy it cannot say that the write has had no effect. The reason stays.
+// only its own try, so behind a proxy it cannot say that the write has had no effect, or offer it another beginning. The reason stays.
 func (c *claim) doubt(err error) error {
 	if !c.proxied {
 		return err
 	}
 	e, ok := errors.AsType[*catena.Error](err)
-	if !ok || e.Outcome != catena.Retryable {
+	if !ok || e.Outcome != catena.Retryable && e.BeginAt.IsZero() {
 		return err
 	}
-	unknown := *e
-	unknown.Outcome, unknown.Message = catena.Unknown, otherTries+e.Error()
-	return &unknown
+	doubted := *e
+	if doubted.BeginAt, doubted.Message = (time.Time{}), otherTries+e.Error(); e.Outcome == catena.Retryable {
+		doubted.Outcome = catena.Unknown
+	}
+	return &doubted
 }

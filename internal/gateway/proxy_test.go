@@ -8,9 +8,11 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"example.com/catena"
 	"example.com/catena/api"
 )
 
@@ -80,6 +82,16 @@ func TestAProxysSecondTryDoesNotDenyTheFirst(t *testing.T) {
 			if !slices.Equal(got, []api.Outcome{write, api.Outcome_RETRYABLE}) {
 				t.Errorf("with the header %q, a write and a read in a %s give %v", header, name, got)
 			}
+		}
+	}
+}
+
+func TestAProxysTryIsOfferedNoOtherBeginning(t *testing.T) {
+	for _, proxied := range []bool{false, true} {
+		refusal := &catena.Error{Outcome: catena.TooOld, BeginAt: time.Now()}
+		got := CommitResponse(catena.Result{}, (&claim{proxied: proxied}).doubt(refusal))
+		if got.GetOutcome() != api.Outcome_TOO_OLD || (got.BeginAtMs == nil) != proxied {
+			t.Errorf("with a proxy (%v), the answer is %v", proxied, got)
 		}
 	}
 }
