@@ -24,22 +24,20 @@ import (
 // Zero settings turn it off. Otherwise a Keep or a Size of zero stays as it is. It refuses settings that would drop what an archive lacks.
 func (c *Cluster) Feed(ctx context.Context, to *changes.Settings) ([]changes.Reach, error) {
 	if to == nil {
-		return c.readFeed(ctx)
+		now, err := c.surveyFeed(ctx)
+		return now.reaches, err
 	}
 	// This takes every shard's answer, so it is asked only where it is needed.
-	common := sync.OnceValues(func() (changes.Settings, error) {
-		reaches, err := c.readFeed(ctx)
-		return Widest(reaches), err
-	})
+	all := sync.OnceValues(func() (feedSurvey, error) { return c.surveyFeed(ctx) })
 	if to.Size > 0 && !to.On() {
-		if now, err := common(); err != nil || !now.On() {
+		if now, err := all(); err != nil || !Widest(now.reaches).On() {
 			return nil, cmp.Or(err, errors.New("the change feed is off; turn it on with --keep"))
 		}
 	}
 	var reaches []changes.Reach
 	// A range that leaves a shard later takes its feed along, so the tables name all shards that could lack one.
 	if err := c.UntilAllKnown(func() (named int, err error) {
-		if reaches, named, err = c.setFeedOfKnown(ctx, *to, common); err != nil {
+		if reaches, named, err = c.setFeedOfKnown(ctx, *to, all); err != nil {
 			return 0, err
 		}
 		// A shard that was added meanwhile may have been offered a range with the old settings.
@@ -51,7 +49,9 @@ func (c *Cluster) Feed(ctx context.Context, to *changes.Settings) ([]changes.Rea
 			return err
 		})
 		return named, err
-	}); err != nil {
+	}); errors.Is(err, errGap) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%w\nSome shards may have the new settings and others not. Run the command again", err)
 	}
 	return reaches, nil
@@ -107,17 +107,25 @@ func (c *Cluster) ReleaseArchive(ctx context.Context, archive changes.ArchiveID)
 	return found.Load(), err
 }
 
-// checkSpares fails if new settings would drop what an archive lacks. Below level 3 there is no release, so a shorter Keep stands for one.
-func (c *Cluster) checkSpares(now *changes.Standing, next changes.Settings) error {
-	if len(now.Archives) == 0 {
+var errGap = errors.New("would get a gap")
+
+// feedSurvey is what all shards have.
+type feedSurvey struct {
+	reaches []changes.Reach
+	// now is by the latest of all clocks, so one that is wrong can only cause a refusal.
+	now int64
+}
+
+// checkSpares fails if settings that keep less would drop what an archive lacks, in any shard.
+// Below level 3 there is no release, so a shorter Keep stands for one.
+func (s feedSurvey) checkSpares(next changes.Settings, level release.Level) error {
+	archives := Archives(s.reaches)
+	if len(archives) == 0 || next.On() && (archives[0].Time >= s.now-next.Keep.Milliseconds() || level < release.Level3) {
 		return nil
 	}
-	first := now.Archives[0]
-	if next.On() && (next.Keep >= now.Keep || first.Time >= now.Time-next.Keep.Milliseconds() || c.Newest().Level < release.Level3) {
-		return nil
-	}
-	return retry.Final(fmt.Errorf("%v lacks any changes after %s, and would get a gap; to give them up, stop its `catena backup --follow`, and run `%s`",
-		first.Archive, format.LastInstant(first.Time), first.Archive.ReleaseCommand()))
+	first := archives[0]
+	return retry.Final(fmt.Errorf("%v lacks any changes after %s, and %w; to give them up, stop its `catena backup --follow`, and run `%s`",
+		first.Archive, format.LastInstant(first.Time), errGap, first.Archive.ReleaseCommand()))
 }
 
 // usualFeedSize is the Size of a feed that has never been given one.
@@ -131,11 +139,14 @@ func Widest(reaches []changes.Reach) (s changes.Settings) {
 	return s
 }
 
-// readFeed shows a shard that has neither a feed nor a range with the others' settings, which come with its first range.
-func (c *Cluster) readFeed(ctx context.Context) ([]changes.Reach, error) {
-	reaches := make([]changes.Reach, c.Shards)
+// surveyFeed shows a shard that has neither a feed nor a range with the others' settings, which come with its first range.
+func (c *Cluster) surveyFeed(ctx context.Context) (feedSurvey, error) {
+	reaches, times := make([]changes.Reach, c.Shards), make([]int64, c.Shards)
 	err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
-		return c.PostAt(ctx, client, changes.SettingsPath, shard, nil, &reaches[shard])
+		var now changes.Standing
+		err := c.PostAt(ctx, client, changes.SettingsPath, shard, nil, &now)
+		reaches[shard], times[shard] = now.Reach, now.Time
+		return err
 	})
 	common, owners := Widest(reaches), c.Owners()
 	for i := range reaches {
@@ -143,12 +154,12 @@ func (c *Cluster) readFeed(ctx context.Context) ([]changes.Reach, error) {
 			reaches[i].Settings = common
 		}
 	}
-	return reaches, err
+	return feedSurvey{reaches, max(slices.Max(times), time.Now().UnixMilli())}, err
 }
 
 // setFeedOfKnown also returns the number of shards, going by their range tables once they have the settings.
-// A shard without a feed takes from common what to leaves open.
-func (c *Cluster) setFeedOfKnown(ctx context.Context, to changes.Settings, common func() (changes.Settings, error)) ([]changes.Reach, int, error) {
+// A shard without a feed takes from the others what to leaves open, and none keeps less before all have been checked.
+func (c *Cluster) setFeedOfKnown(ctx context.Context, to changes.Settings, all func() (feedSurvey, error)) ([]changes.Reach, int, error) {
 	reaches, named := make([]changes.Reach, c.Shards), make([]int, c.Shards)
 	err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
 		var now changes.Standing
@@ -158,16 +169,21 @@ func (c *Cluster) setFeedOfKnown(ctx context.Context, to changes.Settings, commo
 		var next changes.Settings
 		if to != next {
 			if !now.On() {
-				var err error
-				if now.Settings, err = common(); err != nil {
+				others, err := all()
+				if err != nil {
 					return err
 				}
+				now.Settings = Widest(others.reaches)
 			}
 			keep := cmp.Or(to.Keep, now.Keep)
 			next = changes.Settings{Keep: keep, KeepValues: keep, Size: cmp.Or(to.Size, now.Size, usualFeedSize)}
 		}
-		if err := c.checkSpares(&now, next); err != nil {
-			return err
+		if next.Keep < now.Keep {
+			if others, err := all(); err != nil {
+				return err
+			} else if err := others.checkSpares(next, c.Newest().Level); err != nil {
+				return err
+			}
 		}
 		path := fmt.Sprintf("%s?epoch=%d&seq=%d", changes.SettingsPath, now.At.Epoch, now.At.Seq)
 		if err := c.PostAt(ctx, client, path, shard, next.Append(nil), &reaches[shard]); err != nil {

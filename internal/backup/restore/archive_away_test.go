@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/catena"
 	"example.com/catena/internal/backup/restore"
@@ -109,4 +110,28 @@ func TestAnArchiveFromLevel2KeepsItsPlaceBesideANewOne(t *testing.T) {
 	if s.run("feed", "--release", "unnamed"); timeOf("") != 0 {
 		t.Error("that place outlasts its release")
 	}
+}
+
+func TestNoShardKeepsLessThanAnArchiveLacks(t *testing.T) {
+	testcluster.Parallel(t)
+	s, dir, archiver := archived(t, 4)
+	eventually(t, "the archive has its slot", func() bool { return strings.Contains(s.run("feed"), "--release") })
+	archiver.stop()
+	s.tick()
+	time.Sleep(1100 * time.Millisecond)
+	refused := func() {
+		t.Helper()
+		s.refuses("would get a gap", "feed", "--keep", "1s")
+		for shard, reach := range must(s.heads().Feed(t.Context(), nil)) {
+			if reach.Keep != time.Hour {
+				t.Fatalf("shard %d keeps its feed for %v", shard, reach.Keep)
+			}
+		}
+	}
+	refused()
+	// The time of one shard moves on.
+	s.tick()
+	refused()
+	s.run("feed", "--release", restore.IDOfArchive(t, dir))
+	s.run("feed", "--keep", "1s")
 }

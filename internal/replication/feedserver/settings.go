@@ -3,6 +3,7 @@ package feedserver
 import (
 	"io"
 	"net/http"
+	"time"
 
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/changes"
@@ -42,7 +43,7 @@ func (s *Server) serveSettings(w http.ResponseWriter, r *http.Request) {
 	}
 	now := changes.Standing{At: after.At}
 	if db := s.replicas.Store(shard); db != nil && err == nil {
-		now.Reach, now.Time = db.FeedReach(), db.FeedTime()
+		now.Reach, now.Time = db.FeedReach(), max(db.FeedTime(), time.Now().UnixMilli())
 	} else if err == nil {
 		err = errGone
 	}

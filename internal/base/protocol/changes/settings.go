@@ -57,6 +57,6 @@ type Standing struct {
 	Reach
 	// At is an entry that the shard had applied by then. New settings name it, as the parameters epoch and seq.
 	At cluster.Position `json:"at"`
-	// Time is the shard's, in milliseconds since the Unix epoch.
+	// Time is the later of the shard's, which stands still while it is idle, and its head's clock, in milliseconds since the Unix epoch.
 	Time int64 `json:"time_ms,omitzero"`
 }

@@ -1,0 +1,13 @@
+# A shorter `feed --keep` dropped what an archive lacked
+
+Area: backups and archives. State: fixed.
+
+**Seen:** by a model tester. With the archiver stopped for 25 s, `feed --keep 15s` exited with 0, and the archive got a gap. If one shard was busy, the command failed, and the gap came all the same.
+
+**Cause:** each shard was checked and changed alone, and by its own time, which stands still while it is idle.
+
+**Fix:** before any shard keeps less, the command asks all. It judges the archive's time by the latest of the shards' times, their heads' clocks and its own. A wrong clock can thus only cause a refusal.
+
+**Test:** `TestNoShardKeepsLessThanAnArchiveLacks`.
+
+**Cost:** to shorten the feed or turn it off, every shard must answer.
