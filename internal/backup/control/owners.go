@@ -83,3 +83,8 @@ func (c *Cluster) Owners() cluster.Owners { return c.Newest().Owners() }
 func (c *Cluster) OwnersIn(p *Part) cluster.Owners {
 	return cluster.Owners{Founders: c.Settings.Shards, Moved: p.Ranges}
 }
+
+// Owns reports whether a part's shard had a partition at the cut.
+func (c *Cluster) Owns(p *Part, partition string) bool {
+	return c.OwnersIn(p).Locate(cluster.HashOf(partition)) == p.Shard
+}

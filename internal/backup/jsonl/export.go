@@ -34,12 +34,17 @@ type ExportOptions struct {
 
 // Export writes the keys as they were at one instant, and returns the number of keys and IDs.
 func Export(ctx context.Context, c *control.Cluster, out io.Writer, o ExportOptions) (int64, error) {
-	partition := o.Partition
 	cut, err := sweptCut(ctx, c, o)
 	if err != nil {
 		return 0, err
 	}
+	return ExportCut(ctx, c, cut, out, o)
+}
+
+// ExportCut is Export from a cut that has the wanted shards, and perhaps others. It closes the cut.
+func ExportCut(ctx context.Context, c *control.Cluster, cut *control.Cut, out io.Writer, o ExportOptions) (int64, error) {
 	defer cut.Close()
+	partition := o.Partition
 	if err := cut.CheckWhole(); err != nil {
 		return 0, err
 	}
@@ -58,6 +63,11 @@ func Export(ctx context.Context, c *control.Cluster, out io.Writer, o ExportOpti
 	}
 	var all record.Carried
 	for i, part := range cut.Parts {
+		// The other shards are in the cut only for their decisions. Their bounds say nothing of the partition's IDs.
+		if partition != "" && !c.Owns(part, partition) {
+			finished.Add(1)
+			continue
+		}
 		wanted := engine.Selection{KeysOnly: true, Partition: []byte(partition)}
 		if o.IDs {
 			wanted, lines.edge = engine.Selection{Exported: true, Of: []byte(partition)}, part.Edge
