@@ -75,15 +75,21 @@ func (b *bounds) announce(ctx context.Context, c *control.Cluster) error {
 	step := b.whole
 	if err := step.CheckTimes(record.ClockAt(time.Now())); err != nil {
 		return fmt.Errorf("a line for all partitions: %w", err)
-	} else if !c.NeedsEdge(step.Edge) {
-		step.Edge = 0
-	} else if err := c.CheckEdge(ctx, step.Edge); err != nil {
-		return err
+	}
+	// This machine's clock only spares the check. Every shard gets the edge all the same.
+	needsEdge := c.NeedsEdge(step.Edge)
+	if needsEdge {
+		if err := c.CheckEdge(ctx, step.Edge); err != nil {
+			return err
+		}
 	}
 	if err := c.AnnounceGuests(ctx, b.firstGuest); err != nil {
 		return err
 	}
 	err := c.Inherit(ctx, step)
+	if step.Edge = 0; err != nil && !needsEdge && c.Newest().Level < release.Level3 {
+		err = c.Inherit(ctx, step)
+	}
 	if err != nil && c.Newest().Level < release.Level3 {
 		return fmt.Errorf("%w\nA head of release 0.7.0 takes no line for all partitions. Upgrade the servers first, or export and import one partition at a time", err)
 	}

@@ -214,18 +214,20 @@ func (r *rewoundIDs) planMissing(expired txn.Write, window time.Duration, eachPr
 	return hasIDs, err
 }
 
-// planMarkers leaves out those that have ended, or are over a window ahead, both by the source's time and by the command's.
-// So neither clock can drop an ID alone.
-func (r *rewoundIDs) planMarkers(partition []byte, window time.Duration, then, now int64) error {
-	return r.copied.each(func(copied []byte) error {
+// planMarkers gives each copied ID a marker of its own, unless that would have ended by now. It returns an edge
+// that is past all those others. So a wrong time costs rows or refusals, and leaves no ID free to run again.
+func (r *rewoundIDs) planMarkers(partition []byte, window time.Duration, now int64) (edge ids.Millis, _ error) {
+	err := r.copied.each(func(copied []byte) error {
 		d := wire.NewDecoder(copied)
 		id := d.Bytes()
 		row := record.Marker(partition, id, d.Rest(), window)
-		if int64(row.Value.Deadline) < min(then, now) || int64(ids.TimeOf(id)) > max(then, now)+window.Milliseconds()+ids.MaxAhead.Milliseconds() {
+		if int64(row.Value.Deadline) < now {
+			edge = max(edge, ids.TimeOf(id)+1)
 			return nil
 		}
 		return r.steps.writeID(row.Key, row.Value)
 	})
+	return edge, err
 }
 
 func (r *rewoundIDs) close() error {

@@ -47,8 +47,8 @@ type rewinder struct {
 	// origin is the cluster that the partition comes from, and newest the last version of it that has been read.
 	origin cluster.ID
 	newest wire.Version
-	// taken is when the full backup was.
-	taken time.Time
+	// taken is the time of the partition's shard in the full backup, and earliest is at least that shard's earliest call.
+	taken, earliest ids.Millis
 	// The backup lacks the expiring IDs before edge. expiry is as of the time.
 	edge   ids.Millis
 	expiry format.Expiry

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
 )
@@ -43,5 +44,19 @@ func TestACopysTombstonesOutlastItsNewWindow(t *testing.T) {
 			t.Errorf("the row ends at %d; want %d", got, want)
 		}
 		succeed(t, ids.close())
+	}
+}
+
+func TestNoClockLeavesACopiedIDFreeToRunAgain(t *testing.T) {
+	realm, id := []byte("realm"), []byte{1, 0x90, 15: 0}
+	at := ids.TimeOf(id)
+	for _, wrong := range []time.Duration{-24 * time.Hour, 0, 24 * time.Hour} {
+		copied := rewoundIDs{ofCopy: true}
+		succeed(t, copied.takeExpiring(id, nil))
+		edge, err := copied.planMarkers(realm, time.Hour, int64(at)+wrong.Milliseconds())
+		if succeed(t, err); copied.steps.taken == 0 && edge <= at {
+			t.Errorf("with a clock that is %v ahead the ID has no marker, and the edge is %d", wrong, edge)
+		}
+		succeed(t, copied.close())
 	}
 }

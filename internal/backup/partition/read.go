@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,13 +63,15 @@ func (r *rewinder) prepare(ctx context.Context, o format.Options) (at string, er
 
 func (r *rewinder) readBackup(ctx context.Context, from *control.Reading) error {
 	m := from.Manifest
-	r.origin, r.taken, r.expiry = m.Cluster, m.Taken, m.Expiry
+	r.origin, r.expiry = m.Cluster, m.Expiry
 	for i, file := range m.Shards {
 		// An older backup does not say what each shard owned.
 		if m.Format >= format.PiecedFormat && !slices.ContainsFunc(file.Ranges, func(owned cluster.HashRange) bool { return owned.Has(r.hash) }) {
 			continue
 		}
 		r.floor, r.newest, r.edge = file.Version, max(r.newest, file.Version), max(r.edge, file.Edge)
+		r.taken = max(r.taken, cmp.Or(file.Time, record.ClockAt(m.Taken)))
+		r.earliest = max(r.earliest, file.Earliest, min(r.taken, record.ClockAt(m.Taken)))
 		r.losses = r.losses.Join(record.Carried{Lost: file.Lost, Checked: file.Checked})
 		for _, piece := range m.PiecesOf(cluster.ShardID(i)) {
 			if err := from.EachRow(ctx, piece, &r.read, r.takeRow); err != nil {

@@ -100,17 +100,18 @@ func (r *replacement) checkLocked(ctx context.Context) error {
 	return cmp.Or(r.checkGaps(&r.lock), r.checkSplits(ctx))
 }
 
-func (r *replacement) planCopiedIDs(ctx context.Context) (err error) {
+func (r *replacement) planCopiedIDs(ctx context.Context) error {
 	// Remnants that have gone rely on the source's earliest call. Writing any row among the IDs raises the shard's past that.
-	bare := record.BareEarliestCallRow(r.name, ids.Millis(r.taken.UnixMilli()))
+	bare := record.BareEarliestCallRow(r.name, r.earliest)
 	if err := r.ids.takeEarlier(bare.Name, bare.Value); err != nil {
 		return err
 	}
-	if err := r.ids.planMarkers(r.name, r.Settings.IDWindow, max(r.taken.UnixMilli(), r.before), time.Now().UnixMilli()); err != nil {
+	ended, err := r.ids.planMarkers(r.name, r.Settings.IDWindow, min(max(int64(r.taken), r.before), time.Now().UnixMilli()))
+	if err != nil {
 		return err
 	}
 	var expired txn.Write
-	if edge := r.sourceEdge(); edge > ids.Millis(wire.MinDeadline) {
+	if edge := max(r.sourceEdge(), ended); edge > ids.Millis(wire.MinDeadline) {
 		expired = record.MarkerBefore(r.name, edge, r.Settings.IDWindow)
 	}
 	r.bringsIDs, err = r.ids.planMissing(expired, r.Settings.IDWindow, func(visit func(*record.Row)) error {
