@@ -2,10 +2,13 @@ package control
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/protocol"
+	"example.com/catena/internal/backup/retry"
+	"example.com/catena/internal/base/net/seeds"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/storage/store/record"
@@ -18,7 +21,6 @@ func (c *Cluster) MayCede() error {
 	return c.Newest().Level.Allows("ceding to a standby", release.Level3)
 }
 
-// Site returns the addresses of the cluster's nodes and members, by which a promotion can find it later.
 // cessionsIn returns all that the service and those shards know of.
 func (c *Cluster) cessionsIn(seen map[cluster.ShardID]record.Origin) (all cluster.Cessions) {
 	for _, shard := range c.Newest().Shards {
@@ -41,16 +43,21 @@ func (c *Cluster) noteCessions(ctx context.Context, client *http.Client, shard c
 
 // Cede has every shard note a promotion that has happened. It reports whether the cluster is closed
 // then, which it need not be if an operator has taken it back from that promotion.
+// Its error is marked final only if the cluster is retired, or its leader says that it cannot cede.
 func (c *Cluster) Cede(ctx context.Context, to cluster.Promotion) (ceded bool, _ error) {
-	if err := c.MayCede(); err != nil {
-		return false, err
+	status, err := c.renew(ctx)
+	if other, is := errors.AsType[*seeds.Mismatch](err); is && other.Retired {
+		return false, retry.Final(err)
+	} else if err == nil && status.Current && c.MayCede() != nil {
+		// Any other status may be from before an upgrade, and a shard knows its own level.
+		return false, retry.Final(c.MayCede())
 	}
 	// A shard that has yet to hear of a take-back must not be frozen meanwhile.
 	news := c.cessionsIn(c.glance(ctx)).Join(cluster.Cessions{{To: to}})
 	if !news.Ceded() {
 		return false, nil
 	}
-	err := c.UntilAllKnown(func() (int, error) {
+	err = c.UntilAllKnown(func() (int, error) {
 		answers := make([]protocol.RestoreAnswer, c.Shards)
 		err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
 			if err := c.Post(ctx, client, shard, nil, &answers[shard]); err != nil {
@@ -67,6 +74,7 @@ func (c *Cluster) Cede(ctx context.Context, to cluster.Promotion) (ceded bool, _
 	return news.Ceded(), err
 }
 
+// Site returns the addresses of the cluster's nodes and members, by which a promotion can find it later.
 func (c *Cluster) Site() format.Site {
 	s, status := format.Site{Cluster: c.ID}, c.Newest()
 	for _, n := range status.Nodes {

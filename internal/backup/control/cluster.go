@@ -43,7 +43,16 @@ type Cluster struct {
 
 // Connect asks for the cluster's status. patience is how long any step keeps trying after it first fails.
 func Connect(ctx context.Context, network *transport.Network, operator *admin.Client, patience time.Duration) (*Cluster, error) {
-	status, err := operator.Status(ctx)
+	var status *admin.Status
+	err := retry.Do(ctx, patience, func() (err error) {
+		if status, err = operator.Status(ctx); err != nil {
+			return retry.OutOfPatience(err)
+		} else if !status.Current && len(status.Shards) > 0 && status.Shards[0].Epoch == 0 {
+			// A member that has yet to read its log tells of the cluster's founding, and of no level.
+			return errors.New("the membership service has no leader yet")
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -76,10 +85,24 @@ func (c *Cluster) Refresh(ctx context.Context) {
 	if time.Since(c.fetched) < statusLife {
 		return
 	}
-	if status, err := c.Operator.Status(ctx); err == nil && status.Cluster == c.ID && len(status.Shards) >= len(c.status.Shards) {
+	_, _ = c.renewLocked(ctx)
+}
+
+// renew returns the status that it got, even if it has kept a better one.
+func (c *Cluster) renew(ctx context.Context) (*admin.Status, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.renewLocked(ctx)
+}
+
+// renewLocked takes no status from a member that has yet to read its log. A cluster's shards and its level never fall.
+func (c *Cluster) renewLocked(ctx context.Context) (*admin.Status, error) {
+	status, err := c.Operator.Status(ctx)
+	if err == nil && status.Cluster == c.ID && len(status.Shards) >= len(c.status.Shards) && status.Level >= c.status.Level {
 		c.status = status
 	}
 	c.fetched = time.Now()
+	return status, err
 }
 
 // LastFrozen reports whether a shard was frozen when the membership service last heard of a freeze or a thaw in it.

@@ -3,6 +3,7 @@ package restore
 import (
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,11 +16,31 @@ import (
 
 // clusterAt connects to a server that has only the status of a cluster at that level.
 func clusterAt(t *testing.T, level release.Level) (*control.Cluster, error) {
+	return clusterWith(t, func() admin.Status {
+		return admin.Status{Current: true, Level: level, Settings: cluster.Settings{Shards: 1}, Shards: []admin.Shard{{Epoch: 1}}}
+	})
+}
+
+func TestACommandDoesNotGoByAMemberThatHasYetToReadItsLog(t *testing.T) {
+	var asked atomic.Int64
+	c, err := clusterWith(t, func() admin.Status {
+		if asked.Add(1) == 5 {
+			return admin.Status{Current: true, Level: release.Highest, Shards: []admin.Shard{{Epoch: 1}}}
+		}
+		return admin.Status{Shards: make([]admin.Shard, 1)}
+	})
+	succeed(t, err)
+	if c.Refresh(t.Context()); c.Newest().Level != release.Highest {
+		t.Errorf("the command takes the cluster for one of level %d", c.Newest().Level)
+	}
+}
+
+func clusterWith(t *testing.T, status func() admin.Status) (*control.Cluster, error) {
 	network, mux := new(transport.Network), http.NewServeMux()
 	port, err := network.Listen("127.0.0.1:0")
 	succeed(t, err)
 	mux.HandleFunc(admin.StatusPath, func(w http.ResponseWriter, _ *http.Request) {
-		transport.WriteJSON(w, admin.Status{Current: true, Level: level, Settings: cluster.Settings{Shards: 1}, Shards: []admin.Shard{{Epoch: 1}}})
+		transport.WriteJSON(w, status())
 	})
 	server := network.Server(mux)
 	go func() { _ = server.Serve(port) }()

@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"time"
 
 	"example.com/catena/internal/backup/control"
-	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/backup/format"
+	"example.com/catena/internal/backup/retry"
+	"example.com/catena/internal/base/sleep"
 )
 
 var (
@@ -14,13 +18,24 @@ var (
 	errTakenBack = errors.New("this cluster has been taken back from that promotion, and needs a new target")
 )
 
-// cedeTo is for the command of an archive that a promotion has closed. It returns what has come of it, which is never nil.
-func cedeTo(ctx context.Context, c *control.Cluster, promotion cluster.Promotion) error {
-	switch ceded, err := c.Cede(ctx, promotion); {
-	case err != nil:
-		return fmt.Errorf("this cluster may still take writes, so freeze and retire it, or if it is to go on, stop the other for good and archive this one into a new target: it has not ceded: %w", err)
-	case ceded:
-		return errHasCeded
+// cedeTo is for the command of an archive that a promotion has closed. Nothing else closes a cluster that the promotion
+// could not reach, so it goes on until it has an answer or ctx ends. It returns what has come of it, which is never nil.
+func cedeTo(ctx context.Context, c *control.Cluster, closed format.ClosedError, notes io.Writer) error {
+	trouble := retry.Complainer{Notes: notes}
+	for {
+		// An interruption lets the attempt end.
+		switch ceded, err := c.Cede(context.WithoutCancel(ctx), closed.Promotion()); {
+		case err == nil && ceded:
+			return errHasCeded
+		case err == nil:
+			return errTakenBack
+		case retry.IsMarkedFinal(err) || ctx.Err() != nil:
+			return fmt.Errorf("this cluster may still take writes, so freeze and retire it, or if it is to go on, stop the other for good and archive this one into a new target: it has not ceded: %w", err)
+		default:
+			trouble.Say(fmt.Sprintf("%v, and this command goes on until the cluster has ceded its place", closed), err)
+			sleep.For(ctx, cedeAgain)
+		}
 	}
-	return errTakenBack
 }
+
+const cedeAgain = 100 * time.Millisecond

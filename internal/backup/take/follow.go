@@ -52,7 +52,7 @@ type gapError struct{ error }
 func Follow(ctx context.Context, c *control.Cluster, o format.Options, r Retention) (through string, err error) {
 	through, err = follow(ctx, c, o, r)
 	if closed, is := errors.AsType[format.ClosedError](err); is {
-		err = fmt.Errorf("%w; %w", closed, cedeTo(context.WithoutCancel(ctx), c, closed.Promotion()))
+		err = fmt.Errorf("%w; %w", closed, cedeTo(ctx, c, closed, o.Progress))
 	}
 	return through, err
 }
@@ -79,7 +79,7 @@ func follow(ctx context.Context, c *control.Cluster, o format.Options, r Retenti
 		f.harmed.Store(time.Now().UnixMilli())
 		next.Places = nil
 	}
-	if ctx.Err() != nil {
+	if ctx.Err() != nil && !errors.As(err, new(format.ClosedError)) {
 		err = f.finish(context.WithoutCancel(ctx))
 	}
 	if err == nil {

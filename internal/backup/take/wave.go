@@ -64,7 +64,11 @@ func (f *follower) wave(ctx context.Context, e *format.Entry) error {
 
 // overtaken says who has created an entry first. Of several promotions it goes by the last, as a new start does.
 func (f *follower) overtaken(ctx context.Context) error {
-	if theirs, err := f.LastEntry(ctx); err == nil && len(theirs.Heirs) > 0 {
+	theirs, err := f.LastEntry(ctx)
+	for ; err != nil && !retry.IsLasting(err) && sleep.For(ctx, cedeAgain); theirs, err = f.LastEntry(ctx) {
+		f.trouble.Say("the archive cannot be read", err)
+	}
+	if err == nil && len(theirs.Heirs) > 0 {
 		return f.CheckOpen(theirs)
 	}
 	return fmt.Errorf("%w %v", format.ErrEntryTaken, f.Target)
