@@ -165,9 +165,17 @@ func TestAStandbyCanBeOpenedWithoutChangesThatAreLost(t *testing.T) {
 	archiver.stop()
 	files := must(filepath.Glob(filepath.Join(dir, "changes", "*", "*")))
 	check(t, os.Remove(files[len(files)-1]))
-	old.KillAll()
-	s.refuses("--without-archive --accept-loss` for the state as of", "promote", dir, "--accept-loss")
-	if s.run("promote", "--without-archive", "--accept-loss"); s.ticks() != kept {
+	old.run("freeze")
+	for _, flags := range [][]string{nil, {"--accept-loss"}} {
+		s.refuses("add --accept-loss --stop-short to open this one as of", append([]string{"promote", dir}, flags...)...)
+	}
+	s.refuses("add --accept-loss", "promote", dir, "--stop-short")
+	// A promotion that cannot finish has closed nothing.
+	old.run("thaw")
+	old.tick()
+	old.run("freeze")
+	if s.run("promote", dir, "--accept-loss", "--stop-short"); s.ticks() != kept {
 		t.Errorf("the standby has %d ticks; want %d", s.ticks(), kept)
 	}
+	old.demandCeded(t)
 }

@@ -8,11 +8,18 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/backup/control"
+	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/backup/restore"
+	"example.com/catena/internal/backup/take"
+	"example.com/catena/internal/backup/target"
+	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/store/record"
@@ -101,10 +108,72 @@ func TestTheArchiverOfAClusterThatReturnsHasItCede(t *testing.T) {
 	archiver.end(syscall.SIGKILL)
 	old.KillAll()
 	s.run("promote", dir, "--accept-loss")
-	old.restart(t)
-	old.spawn("backup", "--follow", dir).endsWith("has ceded its place")
+	for _, member := range old.Members() {
+		check(t, member.Start())
+	}
+	eventually(t, "the service has a leader", func() bool {
+		status, err := old.Status(t.Context())
+		return err == nil && status.Current
+	})
+	// No shard is up for as long as any one step is tried.
+	impatient := must(control.Connect(t.Context(), new(transport.Network), old.heads().Operator, time.Millisecond))
+	notes, ended := noteSignal(make(chan struct{}, 1)), make(chan error, 1)
+	go func() {
+		_, err := take.Follow(t.Context(), impatient, format.Options{Target: target.Folder(dir), Parallel: 1, Progress: notes}, take.Retention{FullEvery: time.Hour})
+		ended <- err
+	}()
+	select {
+	case <-notes:
+	case err := <-ended:
+		t.Fatalf("the archiver has given up: %v", err)
+	}
+	for _, node := range old.Nodes() {
+		check(t, node.Start())
+	}
+	if err := <-ended; !strings.Contains(err.Error(), "this cluster has ceded its place") {
+		t.Fatal(err)
+	}
+	old.run("wait")
 	old.demandCeded(t)
 	old.run("retire", old.client.ClusterID())
+}
+
+// noteSignal tells that a command has said something.
+type noteSignal chan struct{}
+
+func (n noteSignal) Write(note []byte) (int, error) {
+	select {
+	case n <- struct{}{}:
+	default:
+	}
+	return len(note), nil
+}
+
+func TestACommandFromBeforeAnUpgradeHasTheClusterCede(t *testing.T) {
+	testcluster.Parallel(t)
+	s := startWith(t, testcluster.Options{Settings: launch.Settings{Nodes: 1, Replicas: 1, Shards: 1}, Prepare: atLevel(release.Lowest)})
+	s.run("wait")
+	heads := s.heads()
+	s.run("upgrade")
+	if ceded, err := heads.Cede(t.Context(), cluster.NewPromotion("heir")); !ceded || err != nil {
+		t.Fatalf("ceded: %v, %v", ceded, err)
+	}
+}
+
+func TestAStandbyThatNeverOpenedBlocksNoOtherAndStaysClosed(t *testing.T) {
+	testcluster.Parallel(t)
+	old, dir, archiver := archived(t, 1)
+	first, second := newSite(t), newSite(t)
+	first.follow(dir)
+	second.follow(dir)
+	ticks, _ := old.tick()
+	old.run("freeze")
+	archiver.stop()
+	restore.CloseOnly(t, first.heads(), dir)
+	if second.run("promote", dir, "--accept-loss"); second.ticks() != ticks {
+		t.Errorf("the standby has %d ticks of %d", second.ticks(), ticks)
+	}
+	first.refuses("in this one's place", "promote", "--without-archive", "--accept-loss")
 }
 
 func TestOneTakeBackCoversARepeatedPromotion(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/backup/format"
+	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/sleep"
 	"example.com/catena/internal/storage/store/record"
@@ -30,7 +31,7 @@ func (r *replay) allow(before int64, doubts ...error) error {
 		return nil
 	}
 	loss := fmt.Errorf("the standby lacks any writes that were confirmed after %s, and %w:\n%w", format.LastInstant(before), errUnproved, errors.Join(doubts...))
-	if !r.acceptLoss {
+	if !r.AcceptLoss {
 		return fmt.Errorf("%w\nTo open it without them, make sure that no other cluster with this data takes writes, and add --accept-loss", loss)
 	}
 	fmt.Fprintln(r.Progress, loss)
@@ -96,6 +97,11 @@ func (r *replay) proveEnd(ctx context.Context, last *format.Entry, base uint64) 
 	if err := r.allow(before, q.doubts...); err != nil {
 		return 0, "", err
 	}
+	if !ending {
+		if err := r.catchUp(ctx, last); err != nil {
+			return 0, "", err
+		}
+	}
 	promotion := q.promotionOf(r.ID)
 	for _, other := range q.rivals {
 		if err := other.cede(ctx, promotion, r.Progress); errors.Is(err, errCededMeanwhile) {
@@ -106,6 +112,41 @@ func (r *replay) proveEnd(ctx context.Context, last *format.Entry, base uint64) 
 	}
 	return proved, promotion, nil
 }
+
+// catchUp replays the archive up to its last entry, so that nothing is left to fail once the old cluster has ceded.
+// It does what `restore --follow` would, and so a standby that it refuses can go on following.
+func (r *replay) catchUp(ctx context.Context, last *format.Entry) error {
+	// The command that follows may have gone on meanwhile.
+	if err := r.survey(ctx); err != nil {
+		return err
+	} else if err := r.loadBase(ctx); err != nil {
+		return err
+	}
+	if r.highestPhase() > record.Following {
+		if err := r.enter(ctx, record.Promoting); err != nil {
+			return err
+		}
+	}
+	_, _, err := r.replayRest(ctx)
+	switch {
+	case err == nil:
+	case errors.Is(err, errPromoted) || !retry.IsLasting(err) || r.settle(ctx) != nil:
+		return fmt.Errorf("%w\n%s", err, closedNothing)
+	case !r.StopShort:
+		return fmt.Errorf("%w\n%s. Mend that or promote another standby, or add --accept-loss --stop-short to open this one as of %s", err, closedNothing, format.LastInstant(r.furthest()))
+	default:
+		r.stoppedShort = true
+		if err := r.allow(r.furthest(), err); err != nil {
+			return err
+		}
+	}
+	if now, err := r.archive.LastNumber(ctx); err != nil || now <= last.Number {
+		return err
+	}
+	return format.ErrEntryTaken
+}
+
+const closedNothing = "This command has closed neither the old cluster nor the archive"
 
 // watchAfter looks for an entry after the last. That is the only sign of a cluster which reaches the archive, and which this command does not reach.
 func watchAfter(ctx context.Context, a *format.Archive, last *format.Entry) error {

@@ -25,8 +25,10 @@ func InquireAfter(t *testing.T, c *control.Cluster) (cede func() error) {
 	return func() error { return old.cede(t.Context(), cluster.NewPromotion("heir"), io.Discard) }
 }
 
-// PromoteOneShard is a promotion with proof that stops once its first shard is open.
-func PromoteOneShard(t *testing.T, c *control.Cluster, dir string) {
+// CloseOnly is a promotion with proof that stops once it has closed the old cluster and the archive.
+func CloseOnly(t *testing.T, c *control.Cluster, dir string) { closeOnly(t, c, dir) }
+
+func closeOnly(t *testing.T, c *control.Cluster, dir string) *replay {
 	ctx := t.Context()
 	a, err := format.OpenArchive(ctx, format.Options{Target: target.Folder(dir), Parallel: 2, Progress: io.Discard})
 	succeed(t, err)
@@ -35,11 +37,14 @@ func PromoteOneShard(t *testing.T, c *control.Cluster, dir string) {
 	succeed(t, r.takeUp(ctx, to))
 	_, err = r.closeArchive(ctx, to)
 	succeed(t, err)
-	succeed(t, r.loadBase(ctx))
-	succeed(t, r.enter(ctx, record.Promoting))
-	succeed(t, r.replayRest(ctx))
+	return r
+}
+
+// PromoteOneShard is a promotion with proof that stops once its first shard is open.
+func PromoteOneShard(t *testing.T, c *control.Cluster, dir string) {
+	ctx, r := t.Context(), closeOnly(t, c, dir)
 	succeed(t, r.enter(ctx, record.Ending))
 	succeed(t, r.settle(ctx))
-	_, err = r.take(ctx, 0, &record.FinishReplay{Backup: r.name, At: r.origins[0].Replayed.ReplayPoint})
+	_, err := r.take(ctx, 0, &record.FinishReplay{Backup: r.name, At: r.origins[0].Replayed.ReplayPoint})
 	succeed(t, err)
 }

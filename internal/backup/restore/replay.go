@@ -35,8 +35,9 @@ type replay struct {
 	loaded bool
 	// phase is what the shards must have.
 	phase record.Phase
-	// acceptLoss is the operator's word that a standby may open without all writes.
-	acceptLoss bool
+	Consent
+	// stoppedShort says that a promotion has given up the rest of the archive.
+	stoppedShort bool
 	// staging has each shard's partition for that, in a standby.
 	staging [][]byte
 	// stride is how many entries a round takes, unless its end needs more.

@@ -27,7 +27,7 @@ var (
 // rival is another cluster with the standby's data.
 type rival struct {
 	*control.Cluster
-	// frozen has the answers of the shards that were seen to be frozen.
+	// frozen has the answers of the shards that were seen to take no writes: they are frozen, or have yet to be opened.
 	frozen map[cluster.ShardID]protocol.RestoreAnswer
 }
 
@@ -112,10 +112,10 @@ func (c rival) checkFrozen(ctx context.Context) error {
 	err := parallel.Do(ctx, c.Shards, c.Shards, func(ctx context.Context, i int) error {
 		var answer protocol.RestoreAnswer
 		err := c.Persist(ctx, func() error { return c.Post(ctx, client, cluster.ShardID(i), nil, &answer) })
-		writable := !answer.Frozen
+		writable := takesWrites(answer.Access(c.Settings.Closes(cluster.ShardID(i))))
 		if status := c.Newest(); err != nil {
-			writable = status.Current && status.Shards[i].Available && !status.Shards[i].Access.IsFrozen()
-		} else if answer.Frozen {
+			writable = status.Current && status.Shards[i].Available && takesWrites(status.Shards[i].Access)
+		} else if !writable {
 			mu.Lock()
 			defer mu.Unlock()
 			c.frozen[cluster.ShardID(i)], unlisted = answer, unlisted || answer.Shards > c.Shards
@@ -132,6 +132,8 @@ func (c rival) checkFrozen(ctx context.Context) error {
 	}
 	return err
 }
+
+func takesWrites(a cluster.Access) bool { return !a.IsFrozen() && !a.LacksRestore() }
 
 // checkHasAll fails unless a replay from the backup to the last entry has every request and edit of an ID that a frozen cluster has recorded.
 // Such a cluster still settles its holds, and so will the standby.

@@ -96,19 +96,27 @@ func (r *replay) keepUp(ctx context.Context, unsure bool) error {
 	return err
 }
 
+// Consent is what the operator lets a promotion give up.
+type Consent struct {
+	// AcceptLoss opens a standby that may lack writes of the old cluster.
+	AcceptLoss bool
+	// StopShort, with AcceptLoss, opens one that cannot replay all of the archive.
+	StopShort bool
+}
+
 // Promote brings a standby to the end of its archive and opens it. It returns the time that it has, even if it was open already.
-// It needs acceptLoss unless it can prove that the standby then has every write.
-func Promote(ctx context.Context, c *control.Cluster, a *format.Archive, acceptLoss bool) (string, error) {
-	return promoteBy(ctx, c, a.Options, a, acceptLoss, (*replay).promoteAtEnd)
+// It needs AcceptLoss unless it can prove that the standby then has every write.
+func Promote(ctx context.Context, c *control.Cluster, a *format.Archive, consent Consent) (string, error) {
+	return promoteBy(ctx, c, a.Options, a, consent, (*replay).promoteAtEnd)
 }
 
 // PromoteWithoutArchive is Promote with what the standby has, which proves nothing.
-func PromoteWithoutArchive(ctx context.Context, c *control.Cluster, o format.Options, acceptLoss bool) (string, error) {
-	return promoteBy(ctx, c, o, nil, acceptLoss, (*replay).promoteAsItIs)
+func PromoteWithoutArchive(ctx context.Context, c *control.Cluster, o format.Options, consent Consent) (string, error) {
+	return promoteBy(ctx, c, o, nil, consent, (*replay).promoteAsItIs)
 }
 
 // promoteBy starts again whenever another command has taken the promotion further, so all end with one time.
-func promoteBy(ctx context.Context, c *control.Cluster, o format.Options, a *format.Archive, acceptLoss bool, attempt func(*replay, context.Context, aim) error) (string, error) {
+func promoteBy(ctx context.Context, c *control.Cluster, o format.Options, a *format.Archive, consent Consent, attempt func(*replay, context.Context, aim) error) (string, error) {
 	var last *replay
 	for failure := error(nil); ; {
 		r, to, err := beginReplay(ctx, c, o, a)
@@ -116,14 +124,14 @@ func promoteBy(ctx context.Context, c *control.Cluster, o format.Options, a *for
 			return "", cmp.Or(failure, err)
 		}
 		defer r.http.CloseIdleConnections()
-		r.acceptLoss = acceptLoss
+		r.Consent = consent
 		switch isStandby := to.archive != "" && to.before == 0; {
 		case !isStandby && a == nil:
 			return "", errors.New("the cluster is not a standby")
 		case !isStandby:
 			return "", fmt.Errorf("the cluster is not a standby of %v; `catena restore --follow` makes a new cluster one", a.Target)
-		case slices.ContainsFunc(r.origins, func(o record.Origin) bool { return o.Cessions.Ceded() }):
-			return "", errors.New("another standby has been promoted in this one's place; if this one is to go on, stop the other for good, and run `catena thaw --take-back`")
+		case r.hasCeded():
+			return "", errReplaced
 		case r.isOpen():
 			fmt.Fprintln(o.Progress, "the standby is open already, and keeps all that was written to it since")
 			if err := r.vouchForOpen(ctx, to); err != nil {
@@ -133,10 +141,18 @@ func promoteBy(ctx context.Context, c *control.Cluster, o format.Options, a *for
 		case failure != nil && !errors.Is(failure, errPromoted) && !r.hasOvertaken(last):
 			return "", failure
 		}
-		if last, failure = r, attempt(r, ctx, to); failure == nil {
+		if last, failure = r, attempt(r, ctx, to); failure == nil && r.hasCeded() {
+			return "", errReplaced
+		} else if failure == nil {
 			return format.LastInstant(r.furthest()), nil
 		}
 	}
+}
+
+var errReplaced = errors.New("another standby has been promoted in this one's place; if this one is to go on, stop the other for good, and run `catena thaw --take-back`")
+
+func (r *replay) hasCeded() bool {
+	return slices.ContainsFunc(r.origins, func(o record.Origin) bool { return o.Cessions.Ceded() })
 }
 
 func (r *replay) isOpen() bool { return r.count(record.Restored) == len(r.origins) }
@@ -179,7 +195,10 @@ func (r *replay) promoteAtEnd(ctx context.Context, to aim) error {
 	if err != nil {
 		return err
 	}
-	// The command that follows may have gone on meanwhile.
+	if r.stoppedShort {
+		return r.promote(ctx)
+	}
+	// Only a standby that has begun to open, or has lost a shard just now, still has work here.
 	if err := r.survey(ctx); err != nil {
 		return err
 	} else if err := r.loadBase(ctx); err != nil {
@@ -188,11 +207,13 @@ func (r *replay) promoteAtEnd(ctx context.Context, to aim) error {
 	if err := r.enter(ctx, record.Promoting); err != nil {
 		return unfinished(err)
 	}
-	if err := r.replayRest(ctx); err != nil && r.settle(ctx) == nil {
+	end, gap, err := r.replayRest(ctx)
+	if err != nil && r.settle(ctx) == nil {
 		return fmt.Errorf("%w, or run `catena promote --without-archive --accept-loss` for the state as of %s", unfinished(err), format.LastInstant(r.furthest()))
 	} else if err != nil {
 		return unfinished(err)
 	}
+	r.archive.NoteGap(end, gap)
 	if r.furthest() < proved {
 		if err := r.allow(r.furthest(), errEndsShort); err != nil {
 			return err
@@ -229,21 +250,20 @@ func (r *replay) enter(ctx context.Context, phase record.Phase) error {
 	return r.everywhere(ctx, &record.StopReplay{Backup: r.name, Phase: r.phase})
 }
 
-// replayRest goes to the end of the archive, or else as close to its first damage as it can.
-func (r *replay) replayRest(ctx context.Context) error {
+// replayRest goes to the end of the archive, or else as close to its first damage as it can. It returns what reachable does.
+func (r *replay) replayRest(ctx context.Context) (end *format.Entry, gap bool, _ error) {
 	end, gap, lost := r.reachable(ctx)
 	if end == nil {
-		return lost
+		return nil, false, lost
 	} else if r.phase == record.Ending {
-		return r.advance(ctx, r.furthest(), end.Number)
+		return end, false, r.advance(ctx, r.furthest(), end.Number)
 	}
-	r.archive.NoteGap(end, gap)
 	err := r.advanceVisibly(ctx, end.Through, end.Number)
 	if err != nil && retry.IsLasting(err) && r.settle(ctx) == nil {
 		r.stride = 1
 		err = r.advanceVisibly(ctx, end.Through, end.Number)
 	}
-	return cmp.Or(err, lost)
+	return end, gap, cmp.Or(err, lost)
 }
 
 // promote ends at the furthest round, which is the same for every command once no round can begin.
