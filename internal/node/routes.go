@@ -12,6 +12,7 @@ import (
 	"example.com/catena/internal/base/net/seeds"
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/gateway"
 	"example.com/catena/internal/replication/bulk"
@@ -24,7 +25,7 @@ import (
 
 func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	mux := http.NewServeMux()
-	maps := front.Maps{NodesSince: (&nodeList{newest: n.newestMap}).since, Changes: n.agent.Changes}
+	maps := front.Maps{NodesSince: (&nodeList{newest: n.newestMap}).since, Changes: n.agent.Changes, Level: n.levelInForce}
 	mux.HandleFunc("GET "+wire.ClientPath, func(w http.ResponseWriter, r *http.Request) {
 		if err := wire.CheckSender(r.Header); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
@@ -62,7 +63,7 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 	// The gateway checks the cluster's ID itself, and refuses in its caller's protocol.
 	front := http.NewServeMux()
 	gateway.Routes(front, client, n.clusterID, n.newestMap, n.memory)
-	front.Handle("/", seeds.Guard(n.clusterID, n.awaitMap(mux)))
+	front.Handle("/", seeds.Guard(n.clusterID, n.awaitMap(n.refuseOldCommands(mux))))
 	return front, nil
 }
 
@@ -81,6 +82,27 @@ func (n *node) awaitMap(next http.Handler) http.Handler {
 		if !operator && n.health.newest.Load() == nil && r.Header.Get(transport.ClusterHeader) != "" {
 			http.Error(w, "this node has not heard from the membership service yet", http.StatusServiceUnavailable)
 			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// levelInForce is zero until the node has a map.
+func (n *node) levelInForce() release.Level {
+	if m := n.newestMap(); m != nil {
+		return m.Levels.InForce
+	}
+	return 0
+}
+
+// refuseOldCommands guards the paths by which a command works on shards itself. It refuses what only looks too, so that no command gets halfway.
+func (n *node) refuseOldCommands(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, admin.Prefix) {
+			if err := n.levelInForce().Admits(wire.SenderLevel(r.Header)); err != nil {
+				http.Error(w, err.Error(), http.StatusBadRequest)
+				return
+			}
 		}
 		next.ServeHTTP(w, r)
 	})

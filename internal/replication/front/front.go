@@ -15,6 +15,7 @@ import (
 	"example.com/catena/internal/base/memory/ledger"
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
 )
 
@@ -56,6 +57,7 @@ func (s *Server) ServeClient(w http.ResponseWriter, r *http.Request, maps Maps) 
 		return
 	}
 	c := &Client{conn: conn, caller: transport.CallerOf(r.Context()), wantsShort: wire.WantsShortAnswers(r.Header), maps: maps, server: s}
+	c.levelsBehind = release.Highest - min(wire.SenderLevel(r.Header), release.Highest)
 	c.serve()
 }
 
@@ -73,7 +75,7 @@ func (s *Server) submit(shard cluster.ShardID, f frame) {
 		f.client.hangUp()
 		return
 	}
-	if !f.client.caller.Has(transport.Writer) {
+	if !f.client.caller.Has(transport.Writer) || f.client.mayBeOldCommand(first) {
 		f.body = f.client.keepPermitted(shard, f.body, IsRead(first))
 		if first = f.first(); first == nil {
 			f.lease.Release()

@@ -2,6 +2,7 @@ package front
 
 import (
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
 )
 
@@ -11,6 +12,8 @@ type Maps struct {
 	NodesSince func() uint64
 	// Changes returns the reply for wire.MapTag.
 	Changes func(since cluster.MapVersion) []byte
+	// Level returns the one in force.
+	Level func() release.Level
 }
 
 // answerMap takes a frame for wire.MapShard. A client asks one question at a time, and any further one is ignored.

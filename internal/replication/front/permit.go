@@ -5,6 +5,7 @@ import (
 
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store"
 )
@@ -28,7 +29,15 @@ func (c *Client) permit(request []byte) error {
 			return err
 		}
 	}
+	if c.mayBeOldCommand(request) {
+		return c.maps.Level().Admits(release.Highest - c.levelsBehind)
+	}
 	return nil
+}
+
+// mayBeOldCommand may be asked of a frame's first call, since a command edits IDs over connections that carry nothing else.
+func (c *Client) mayBeOldCommand(request []byte) bool {
+	return c.levelsBehind > 0 && wire.KindOf(request).EditsID()
 }
 
 var _ store.Asker = (*Client)(nil)

@@ -22,6 +22,15 @@ func CheckSender(request http.Header) error {
 	return nil
 }
 
+// SenderLevel returns the level that a request names. One that names none counts as this build's, and is left to CheckSender.
+func SenderLevel(request http.Header) release.Level {
+	level, err := strconv.ParseUint(request.Get(LevelHeader), 10, 8)
+	if err != nil {
+		return release.Highest
+	}
+	return release.Level(level)
+}
+
 // WithLevel adds LevelHeader to a request's.
 func WithLevel(request http.Header) http.Header {
 	request.Set(LevelHeader, strconv.Itoa(int(release.Highest)))
