@@ -98,9 +98,10 @@ func requireAbsent(path string) error {
 type importCommand struct {
 	File      string  `arg:"" optional:"" default:"-" path:"or-stream" help:"The file (default: standard input)."`
 	Partition *string `env:"-" placeholder:"NAME" help:"Store the keys in this partition, instead of the one that the lines name."`
-	// Overwrite also skips the comparison, which is a third of the time. It is off because an old export would then undo
+	// With Merge or plain keys, Overwrite also skips the comparison, which is a third of the time. It is off because an old export would then undo
 	// half of each later trade. Turn it on for keys that nobody has changed since. See journal/import.md.
 	Overwrite bool `env:"-" help:"Replace the values of keys that exist. Without it, a key with another value stops the import."`
+	Merge     bool `env:"-" help:"Add an export to partitions that have changed, or have applied the same request IDs. An item or a payment can then exist twice."`
 
 	clusterFlags `embed:""`
 }
@@ -117,14 +118,14 @@ func (c *importCommand) Run(ctx context.Context, console *Console) error {
 		}
 		defer in.Close()
 		keys, err := jsonl.Import(ctx, client, in, jsonl.ImportOptions{
-			Into: into, Overwrite: c.Overwrite, Progress: console.Err,
+			Into: into, Overwrite: c.Overwrite, Merge: c.Merge, Progress: console.Err,
 			MayEditIDs: func(needs release.Level) error { return c.mayEditIDs(ctx, needs) },
 			NewEditor:  func() *namedids.Editor { return c.newEditor(ctx) },
 			WithHeads:  func(use func(*control.Cluster) error) error { return c.withHeads(ctx, use) },
 		})
 		if _, bad := errors.AsType[*jsonl.LineError](err); bad {
 			return invalid(err)
-		} else if _, clash := errors.AsType[*jsonl.ClashError](err); clash {
+		} else if _, clash := errors.AsType[*jsonl.ClashError](err); clash || errors.Is(err, jsonl.ErrWouldDouble) {
 			return codedError{err, exitRefused}
 		} else if errors.Is(err, jsonl.ErrUnfinished) && errors.Is(err, catena.ErrRetryable) {
 			// Nothing happened to the last commit, but others may have been applied.

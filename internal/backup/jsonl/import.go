@@ -1,6 +1,7 @@
 package jsonl
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,10 +26,12 @@ type ImportOptions struct {
 	Into string
 	// Overwrite lets a line replace another value. Without it that is a *ClashError.
 	Overwrite bool
+	// Merge lets an export into partitions that have a history of their own. Without it that is ErrWouldDouble.
+	Merge bool
 	// These two are called if the input has IDs, the first before anything is stored.
 	MayEditIDs func(needs release.Level) error
 	NewEditor  func() *namedids.Editor
-	// WithHeads is called if those IDs may concern other shards than their own.
+	// WithHeads is called to compare those IDs with the cluster's, and if they may concern other shards than their own.
 	WithHeads func(use func(*control.Cluster) error) error
 	// Progress takes lines for people.
 	Progress io.Writer
@@ -45,7 +48,10 @@ func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, o Impo
 			err = fmt.Errorf("the input has request IDs: %w\nTo import only the keys, export them with --no-ids", err)
 		}
 	}
-	if err == nil && !o.Overwrite {
+	if err == nil {
+		err = m.findSecondRuns(ctx)
+	}
+	if err == nil {
 		err = m.findClashes(ctx)
 	}
 	if err == nil && !m.bounds.isEmpty() {
@@ -54,7 +60,9 @@ func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, o Impo
 	if err != nil {
 		return 0, fmt.Errorf("nothing was imported: %w", err)
 	}
-	if err := m.adoptIDs(ctx); err != nil {
+	if err := m.adoptIDs(ctx); errors.Is(err, ErrWouldDouble) {
+		return 0, fmt.Errorf("its IDs were imported, but no key: %w", err)
+	} else if err != nil {
 		return 0, fmt.Errorf("%w\nThe import is %w: it may have stored some IDs, but no key. Run it again to store all", err, ErrUnfinished)
 	}
 	keys, doneLine, err := m.eachBatch(ctx, "imported", m.store)
@@ -81,6 +89,7 @@ type importer struct {
 	// needs is the level at which a cluster takes all those IDs.
 	needs  release.Level
 	bounds bounds
+	runs   runs
 	// spared counts the keys that have another value than their expired line.
 	spared atomic.Int64
 }
@@ -90,6 +99,7 @@ func (m *importer) check(ctx context.Context) error {
 	return readRows(m.in, m.Into, func(r row) error {
 		if r.isID() {
 			m.bounds.note(r.asID(), m.Into != "")
+			m.runs.note(r.asID())
 			if m.ids++; r.asID().IsFence() {
 				m.needs = max(m.needs, record.LevelOfID(&r.asID().Value))
 			}
@@ -117,7 +127,7 @@ func (m *importer) adoptIDs(ctx context.Context) error {
 	editor.Overruled = func(partition string, name []byte) {
 		mu.Lock()
 		defer mu.Unlock()
-		overruled = append(overruled, fmt.Sprintf("the ID %q of partition %q", name, partition))
+		overruled = append(overruled, nameOfID(partition, name))
 	}
 	stop := progress.Show(m.Progress, func() string {
 		return fmt.Sprintf("imported %d of %d IDs and remnants", editor.Done.Load()+editor.Remnants.Load(), m.ids)
@@ -140,24 +150,37 @@ func (m *importer) adoptIDs(ctx context.Context) error {
 	for _, id := range overruled {
 		fmt.Fprintf(m.Progress, "%s was refused here, and now replays as applied, since the imported keys have its commit\n", id)
 	}
+	if err == nil && editor.Others.Load() > 0 {
+		// One may have run since the check. None can from now on.
+		err = m.findSecondRuns(ctx)
+	}
 	if err == nil {
 		fmt.Fprintf(m.Progress, "imported %d IDs; %d more had another outcome already, which stays\n", editor.Done.Load(), editor.Others.Load())
 	}
 	return err
 }
 
-// findClashes keeps an import that cannot finish from leaving a mixture of two states.
+// findClashes keeps an import from leaving a mixture of two states. An input without IDs counts as plain keys, and not as a state.
 func (m *importer) findClashes(ctx context.Context) error {
-	var found clashes
+	mustFit := m.ids > 0 && !m.Merge
+	if m.Overwrite && !mustFit {
+		return nil
+	}
+	found, held := new(clashes), overlaps{of: map[string]*overlap{}}
 	_, _, err := m.eachBatch(ctx, "compared", func(ctx context.Context, b *batch) error {
-		_, other, err := compare(ctx, m.client, b.partition, b.rows)
-		found.add(slices.DeleteFunc(other, hasExpired))
+		missing, other, err := compare(ctx, m.client, b.partition, b.rows)
+		if !m.Overwrite {
+			found.add(slices.DeleteFunc(other, hasExpired))
+		}
+		if mustFit {
+			held.add(b, missing)
+		}
 		return err
 	})
-	if err != nil {
+	if err = cmp.Or(err, found.err()); err != nil {
 		return err
 	}
-	return found.err()
+	return held.check(ctx, m.client)
 }
 
 // eachBatch reads the input again, and works on the last line of each key. It

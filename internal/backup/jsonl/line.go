@@ -2,7 +2,7 @@
 // in the forms of the JSON API. It carries what keeps request IDs from running again, but no versions.
 //
 // An import writes nothing until it has found every line of its input valid
-// and, unless it may overwrite, no key with another value.
+// and, unless it may overwrite or merge, nothing in the cluster that contradicts it.
 package jsonl
 
 import (
@@ -62,6 +62,8 @@ type row struct {
 	id, outcome    []byte
 	value          wire.Value
 	line           int64
+	// renamed says that the line names another partition than the row has.
+	renamed bool
 }
 
 func (r *row) isID() bool { return r.id != nil || r.outcome != nil }

@@ -48,7 +48,7 @@ func readRows(in io.Reader, into string, visit func(row) error) error {
 			} else if r.partition != nil && !bytes.Equal(r.partition, named) {
 				err = fmt.Errorf("--partition would merge the partitions %.64q and %.64q", named, r.partition)
 			}
-			if r.partition = target; r.isID() && !bytes.Equal(named, target) {
+			if r.partition, r.renamed = target, !bytes.Equal(named, target); r.isID() && r.renamed {
 				r.id = r.asID().Renamed().Name
 			}
 		}

@@ -39,7 +39,9 @@ func (p *repeats) overruled(r row) bool { return len(p.lastLine) > 0 && p.lastLi
 // keyHash stands for a partition and a key. Players choose those, and two with one hash would lose a line.
 type keyHash [16]byte
 
-func (r *row) hash() keyHash {
-	sum := sha256.Sum256(append(wire.AppendBytes(nil, r.partition), r.key...))
+func (r *row) hash() keyHash { return hashOf(r.partition, r.key) }
+
+func hashOf(partition, name []byte) keyHash {
+	sum := sha256.Sum256(append(wire.AppendBytes(nil, partition), name...))
 	return keyHash(sum[:])
 }

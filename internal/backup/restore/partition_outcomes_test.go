@@ -26,7 +26,7 @@ func TestAnAppliedOutcomeThatComesWithItsKeysReplacesOnlyARefusal(t *testing.T) 
 	}
 	old.run("export", file)
 	namesOther := map[string]string{"restore": `"other" has another outcome`, "import": "; 1 more had another outcome"}
-	for _, bring := range [][]string{{"restore", old.backup(), "--partition", "p", "--as", "p"}, {"import", file}} {
+	for _, bring := range [][]string{{"restore", old.backup(), "--partition", "p", "--as", "p"}, {"import", file, "--merge"}} {
 		s := start(t, alone)
 		for id, gold := range map[*catena.ID]int64{&order: 30, &expiring: 30, &tooDear: 1000} {
 			if err := spend(s, *id, gold); !errors.Is(err, catena.ErrRefused) {
