@@ -12,8 +12,11 @@ import (
 
 	"example.com/catena"
 	"example.com/catena/internal/backup/control"
+	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/changes"
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
@@ -131,7 +134,7 @@ func TestEverythingFindsARangeWithoutTheMapAndTheMapLearnsOfIt(t *testing.T) {
 	}
 }
 
-func TestAClientOrCommandThatNamesNoLevelIsRefused(t *testing.T) {
+func TestWhatIsTooOldForTheClusterIsRefused(t *testing.T) {
 	testcluster.Parallel(t)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
 	network, address := new(transport.Network), s.Nodes()[0].Address
@@ -142,6 +145,15 @@ func TestAClientOrCommandThatNamesNoLevelIsRefused(t *testing.T) {
 			t.Errorf("the answer is %q", answer)
 		}
 	}
+
+	s.run("wait")
+	older := http.Header{wire.LevelHeader: {fmt.Sprint(release.Highest - 1)}}
+	for _, path := range []string{protocol.RestorePath, protocol.CutPath, protocol.JobPath, protocol.KeepPath, changes.SettingsPath} {
+		if _, err := network.Dial(t.Context(), address, path, older.Clone()); !strings.Contains(fmt.Sprint(err), "too old for the cluster") {
+			t.Errorf("an older command gets %v at %s", err, path)
+		}
+	}
+	check(t, must(network.Dial(t.Context(), address, wire.ClientPath, older)).Close())
 }
 
 func TestNoCutIsTakenWhileARangeHasNoOwnerOrTwo(t *testing.T) {

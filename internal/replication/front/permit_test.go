@@ -12,6 +12,7 @@ import (
 	"example.com/catena/internal/base/memory/ledger"
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
 )
 
@@ -38,11 +39,23 @@ func TestACallNeedsItsRoleInEveryPartition(t *testing.T) {
 	}
 }
 
-func holder(units ...string) transport.Caller {
-	return transport.HolderOf(&x509.Certificate{Subject: pkix.Name{OrganizationalUnit: units}})
+func TestOnlyAGamesCallsMayComeFromBelowTheClustersLevel(t *testing.T) {
+	s, _ := serverOfOneShard(t)
+	for _, level := range []release.Level{release.Highest - 1, release.Highest} {
+		for _, kind := range []wire.Kind{wire.KindCommit, wire.KindAdoptID, wire.KindForgetID} {
+			out := newRecorder()
+			c := s.Connect(out, transport.Caller{}, func() { t.Error("the node hangs up") })
+			c.levelsBehind, c.maps.Level = 1, func() release.Level { return level }
+			request := wire.Request{Kind: kind, Partition: []byte("p"), Name: []byte("id"), Verdict: new(wire.Value)}
+			c.Submit(0, wire.AppendCall(nil, 1, time.Hour, request.Append(nil)), nil)
+			if refused := len(out.replies) > 0; refused != (level == release.Highest && kind != wire.KindCommit) {
+				t.Errorf("at level %d, a call of kind %d is refused: %v", level, kind, refused)
+			}
+		}
+	}
 }
 
-func TestADeniedCallIsNotOwed(t *testing.T) {
+func serverOfOneShard(t *testing.T) (*Server, *Queues) {
 	queues := &Queues{Reads: new(Queue), Writes: new(Queue), Bulk: new(Queue), Wake: func() {}}
 	memory := ledger.New(1 << 20)
 	queues.SetAccount(&memory.Calls)
@@ -50,6 +63,15 @@ func TestADeniedCallIsNotOwed(t *testing.T) {
 		Ledger: memory, Now: time.Now, Started: time.Now(),
 		Queues: func(cluster.ShardID) *Queues { return queues }, Share: memory.Floor,
 	})
+	return s, queues
+}
+
+func holder(units ...string) transport.Caller {
+	return transport.HolderOf(&x509.Certificate{Subject: pkix.Name{OrganizationalUnit: units}})
+}
+
+func TestADeniedCallIsNotOwed(t *testing.T) {
+	s, queues := serverOfOneShard(t)
 	out := newRecorder()
 	c := s.Connect(out, holder(transport.Writer.UnitWithin("p/")), func() { t.Error("the node hangs up") })
 	var tag wire.Tag
