@@ -33,7 +33,7 @@ type StoreFlags struct {
 	Region   string `name:"s3-region" env:"CATENA_S3_REGION,AWS_REGION" placeholder:"NAME" help:"The bucket's region (default: ask the store)."`
 	// Role spares the operator a stored secret key. It is off because it asks a metadata service, which the
 	// user has not named. Turn it on where AWS gives the machine a role. See journal/backups-in-pieces.md.
-	Role bool `name:"s3-role" help:"Get the credentials of this machine's or pod's role from AWS, instead of from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
+	Role bool `name:"s3-role" env:"CATENA_S3_ROLE" help:"Get the credentials of this machine's or pod's role from AWS, instead of from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
 }
 
 // Open returns the target that a folder's path or s3://BUCKET/PREFIX names. It does no I/O.
@@ -60,7 +60,7 @@ func (f *StoreFlags) Open(name string) (Target, error) {
 	}
 	// The callers repeat what fails, for as long as their user wants.
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: keys, Secure: endpoint.Scheme == "https", Region: f.Region, Transport: web.Transport, MaxRetries: 1,
+		Creds: keys, Secure: endpoint.Scheme == "https", Region: f.Region, Transport: storesOwn{web.Transport}, MaxRetries: 1,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("--s3-endpoint: %w", err)
@@ -155,6 +155,24 @@ func (b *bucket) List(ctx context.Context) (map[string]int64, error) {
 		}
 	}
 	return sizes, context.Cause(ctx)
+}
+
+// storesOwn turns a 403 or a 404 without an error of S3 into a Refusal without a code, which may pass. Such an answer is a
+// proxy's, as when it has no route. The library would give it a lasting code, and take it for a missing bucket or file.
+type storesOwn struct{ http.RoundTripper }
+
+func (s storesOwn) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := s.RoundTripper.RoundTrip(request)
+	if err != nil || response.StatusCode != http.StatusForbidden && response.StatusCode != http.StatusNotFound {
+		return response, err
+	}
+	defer response.Body.Close()
+	refusal, body := readRefusal(response)
+	if refusal.Code == "" {
+		return nil, refusal
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
 }
 
 // Refusal is a store's answer. It leaves out the store's own words, which may repeat the request's credentials.

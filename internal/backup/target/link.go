@@ -64,10 +64,18 @@ func (l Link) do(ctx context.Context, method string, content []byte, header http
 		return response.Body, nil
 	}
 	defer response.Body.Close()
+	refusal, _ := readRefusal(response)
+	return nil, explain(l.Name, refusal)
+}
+
+// readRefusal finds a code only in the store's own answer.
+func readRefusal(response *http.Response) (_ *Refusal, body []byte) {
 	var answer struct {
 		XMLName xml.Name `xml:"Error"`
 		Code    string
 	}
-	_ = xml.NewDecoder(io.LimitReader(response.Body, maxRefusal)).Decode(&answer) // the status is enough
-	return nil, explain(l.Name, &Refusal{response.StatusCode, answer.Code})
+	// The status is enough.
+	body, _ = io.ReadAll(io.LimitReader(response.Body, maxRefusal))
+	_ = xml.Unmarshal(body, &answer)
+	return &Refusal{response.StatusCode, answer.Code}, body
 }

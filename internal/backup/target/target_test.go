@@ -102,10 +102,14 @@ func TestAStore(t *testing.T) {
 		where := open(t, "s3://backups/x", teststore.SecretKey)
 		must(where.List(ctx))
 		defer store.Filter(nil)
-		for status, body := range map[int]string{408: "", 499: "", 404: "<html>no upstream</html>", 400: "<Error><Code>Throttling</Code></Error>"} {
+		for status, body := range map[int]string{408: "", 499: "", 404: "<html>no upstream</html>", 403: "denied", 400: "<Error><Code>Throttling</Code></Error>"} {
 			store.Filter(func(w http.ResponseWriter, _ *http.Request) bool { http.Error(w, body, status); return true })
-			if _, err := where.Open(ctx, "a"); err == nil || target.Lasting(err) {
-				t.Errorf("an answer of %d gave %v, for good", status, err)
+			_, opened := where.Open(ctx, "a")
+			_, listed := where.List(ctx)
+			for _, err := range []error{opened, listed, where.Create(ctx, "a", nil)} {
+				if err == nil || target.Lasting(err) || errors.Is(err, fs.ErrNotExist) {
+					t.Errorf("an answer of %d gave %v, for good", status, err)
+				}
 			}
 		}
 	})
