@@ -85,6 +85,9 @@ type rewinder struct {
 // RestorePartition takes a partition from an archive, or from a backup if that is nil. It returns the time that it has,
 // also with an error that came after the partition was restored.
 func RestorePartition(ctx context.Context, c *control.Cluster, o format.Options, a *format.Archive, goal Rewind) (at string, err error) {
+	if goal.As == "" && (a == nil || a.ArchiveInfo.Cluster != c.ID) {
+		return "", errNotOwnArchive
+	}
 	r := &replacement{door: doorOf(c, cmp.Or(goal.As, goal.Partition)), rewinder: newRewinder(o, a, goal)}
 	defer r.http.CloseIdleConnections()
 	defer func() { err = errors.Join(err, r.close()) }()
