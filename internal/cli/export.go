@@ -48,16 +48,21 @@ func (c *exportCommand) Run(ctx context.Context, console *Console) error {
 		what = "keys and IDs"
 	}
 	var keys int64
-	export := func(out io.Writer) error {
+	export := func(out io.Writer, empty func() error) error {
 		return c.withHeads(ctx, func(heads *control.Cluster) (err error) {
-			keys, err = jsonl.Export(ctx, heads, out, jsonl.ExportOptions{Partition: partition, IDs: c.IDs, Bookended: c.File == "-", Progress: console.Err})
+			keys, err = jsonl.Export(ctx, heads, out, jsonl.ExportOptions{Partition: partition, IDs: c.IDs, Bookended: c.File == "-", Empty: empty, Progress: console.Err})
 			return err
 		})
 	}
 	if c.File == "-" {
-		err = export(console.Out)
+		err = export(console.Out, nil)
 	} else {
-		err = writeWhole(c.File, export)
+		err = writeWhole(c.File, func(file *os.File) error {
+			return export(file, func() error {
+				_, err := file.Seek(0, io.SeekStart)
+				return errors.Join(err, file.Truncate(0))
+			})
+		})
 	}
 	if err == nil {
 		console.note("exported %d %s", keys, what)
@@ -66,7 +71,7 @@ func (c *exportCommand) Run(ctx context.Context, console *Console) error {
 }
 
 // writeWhole makes a new file, which has its name only once write has succeeded.
-func writeWhole(path string, write func(io.Writer) error) error {
+func writeWhole(path string, write func(*os.File) error) error {
 	if err := requireAbsent(path); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -17,7 +16,7 @@ func TestAnExportReplacesNoFileThatAppearsMeanwhile(t *testing.T) {
 		ready.Add(4)
 		for range 4 {
 			exports.Go(func() {
-				err := writeWhole(path, func(io.Writer) error {
+				err := writeWhole(path, func(*os.File) error {
 					ready.Done()
 					ready.Wait()
 					return nil

@@ -3,6 +3,7 @@ package jsonl
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -28,17 +29,29 @@ type ExportOptions struct {
 	IDs bool
 	// Bookended is for an output that others may read although it is not complete.
 	Bookended bool
+	// Empty, if it is set, takes back all output, so that an export which loses a shard's copy can begin again.
+	Empty func() error
 	// Progress takes lines for people.
 	Progress io.Writer
 }
 
 // Export writes the keys as they were at one instant, and returns the number of keys and IDs.
 func Export(ctx context.Context, c *control.Cluster, out io.Writer, o ExportOptions) (int64, error) {
-	cut, err := sweptCut(ctx, c, o)
-	if err != nil {
-		return 0, err
+	const mostCuts = 3
+	for cuts := 1; ; cuts++ {
+		cut, err := sweptCut(ctx, c, o)
+		if err != nil {
+			return 0, err
+		}
+		keys, err := ExportCut(ctx, c, cut, out, o)
+		if !errors.As(err, new(control.LostError)) || o.Empty == nil || cuts == mostCuts {
+			return keys, err
+		}
+		fmt.Fprintf(o.Progress, "starting again from a new cut, because %v\n", err)
+		if err := o.Empty(); err != nil {
+			return 0, err
+		}
 	}
-	return ExportCut(ctx, c, cut, out, o)
 }
 
 // ExportCut is Export from a cut that has the wanted shards, and perhaps others. It closes the cut.

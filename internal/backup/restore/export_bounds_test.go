@@ -3,6 +3,7 @@ package restore_test
 import (
 	"io"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -35,5 +36,29 @@ func TestAPartitionsExportHasTheBoundsOfItsOwnShardInACutOfAll(t *testing.T) {
 	}
 	if got, want := export(must(heads.CutAll(t.Context()))), export(must(heads.CutOwner(t.Context(), realm))); got != want {
 		t.Errorf("the export is\n%s\nand should be\n%s", got, want)
+	}
+}
+
+// interrupted calls first before its first write.
+type interrupted struct {
+	strings.Builder
+	first func()
+}
+
+func (w *interrupted) Write(lines []byte) (int, error) {
+	w.first()
+	return w.Builder.Write(lines)
+}
+
+func TestAnExportToAFileStartsAgainWhenItLosesAConnection(t *testing.T) {
+	testcluster.Parallel(t)
+	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2})
+	for _, partition := range testcluster.PartitionsByShard("realm-", 2) {
+		s.commit(catena.NewTxn(partition).Add("gold", 1))
+	}
+	out := &interrupted{first: sync.OnceFunc(func() { s.KillAll(); s.restart(t) })}
+	must(jsonl.Export(t.Context(), s.heads(), out, jsonl.ExportOptions{Progress: io.Discard, Empty: func() error { out.Reset(); return nil }}))
+	if keys := strings.Count(out.String(), "gold"); keys != 2 {
+		t.Errorf("the export has %d keys of 2:\n%s", keys, out)
 	}
 }
