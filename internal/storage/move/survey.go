@@ -148,16 +148,20 @@ func (s *Survey) Conclude(own cluster.Owners, state *State, adopt bool) (steps [
 	tables := make([]cluster.RangeTable, len(s.answers))
 	// returning has the ranges that are on their way here, each with its source.
 	var returning cluster.RangeTable
+	// sent has the words that name this shard, even those that later ones overrule.
+	sent := make([]cluster.RangeTable, len(s.answers))
 	for id := range s.answers {
 		a := &s.answers[id]
+		sent[id] = slices.DeleteFunc(slices.Clone(a.Words), func(word cluster.Ownership) bool { return word.Shard != s.self })
 		if tables[id] = a.Words; a.Leaving.Since > 0 && a.Leaving.Shard == s.self {
 			returning = cluster.Latest([]cluster.RangeTable{returning, {{HashRange: a.Leaving.HashRange, Shard: cluster.ShardID(id), Since: a.Leaving.Since}}})
 		}
 	}
 	others, sources := cluster.Owners{Founders: own.Founders, Moved: cluster.Latest(tables)}, cluster.Owners{Founders: own.Founders, Moved: returning}
+	gifts := cluster.Owners{Founders: own.Founders, Moved: cluster.Latest(sent)}
 	for h := cluster.Hash(0); ; h++ {
-		ours, theirs, source := own.At(h), others.At(h), sources.At(h)
-		part := ours.Within(theirs.HashRange).Within(source.HashRange)
+		ours, theirs, source, gift := own.At(h), others.At(h), sources.At(h), gifts.At(h)
+		part := ours.Within(theirs.HashRange).Within(source.HashRange).Within(gift.HashRange)
 		owned, later := ours.Shard == s.self, theirs.Since > ours.Since
 		claim, yield := Message{Verb: Claim, HashRange: part}, Message{Verb: Yield, HashRange: part, To: theirs.Shard, Version: wire.Version(theirs.Since)}
 		switch named := theirs.Shard == s.self; {
@@ -171,7 +175,8 @@ func (s *Survey) Conclude(own cluster.Owners, state *State, adopt bool) (steps [
 			// No older release may be acquired or taken back, and a word that named this shard would make it the owner.
 			yield.To, yield.Version = ours.Shard, yield.Version-1
 			steps = append(steps, yield)
-		case later && !named && (owned || source.Since > 0 || state.HasRowsIn(part)):
+		case later && !named && (owned || source.Since > 0 || state.HasRowsIn(part) || gift.Since > ours.Since):
+			// In the last case it has forgotten passing the range on. Without its word, a loss of the owner would leave none that names that.
 			steps = append(steps, yield)
 		}
 		if h = part.Last; h == cluster.AllHashes.Last {
