@@ -88,6 +88,8 @@ type rewoundIDs struct {
 	steps            stepSpool
 	// contradicted has the names for which the cluster had another outcome than a copy's source, and whether that gives way.
 	contradicted map[string]bool
+	// paidTwice has those of them that both have applied, and whose run in the cluster has parts in other partitions, which stay.
+	paidTwice []string
 	// firstGuest is the least record.GuestTimeIn among a copy's IDs, or zero for none.
 	firstGuest ids.Millis
 }
@@ -198,6 +200,9 @@ func (r *rewoundIDs) planMissing(expired txn.Write, window time.Duration, eachPr
 				joined := record.JoinIDs(&row, &present.Value)
 				if missing[string(present.Name)] = joined; record.Contradicts(&row, &present.Value) {
 					r.contradicted[string(present.Name)] = joined.Kind != wire.Missing
+					if record.IsApplied(row.Bytes) && record.LeftTraces(present.Value.Bytes) {
+						r.paidTwice = append(r.paidTwice, string(present.Name))
+					}
 				}
 			}
 		})

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/protocol/changes"
@@ -117,6 +118,11 @@ func (r *replacement) planCopiedIDs(ctx context.Context) error {
 	r.bringsIDs, err = r.ids.planMissing(expired, r.Settings.IDWindow, func(visit func(*record.Row)) error {
 		return r.scan(ctx, engine.Selection{OnlyNamed: true, Remnants: true, Traces: true}, func(row *record.Row, _ []byte) error { visit(row); return nil })
 	})
+	if twice := r.ids.paidTwice; err == nil && len(twice) > 0 && !r.SplitCommits {
+		slices.Sort(twice)
+		return fmt.Errorf("this cluster and the source have each applied the IDs %s, and other partitions here keep their parts, so what those have paid could exist twice\n"+
+			"--split-commits copies all the same", admin.Some(slices.Compact(twice)))
+	}
 	// Clients may have acted on either outcome, so only the operator can settle these.
 	for _, name := range slices.Sorted(maps.Keys(r.ids.contradicted)) {
 		if r.ids.contradicted[name] {

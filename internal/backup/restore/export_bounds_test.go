@@ -52,6 +52,7 @@ func (w *interrupted) Write(lines []byte) (int, error) {
 
 func TestAnExportToAFileStartsAgainWhenItLosesAConnection(t *testing.T) {
 	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
 	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 2})
 	for _, partition := range testcluster.PartitionsByShard("realm-", 2) {
 		s.commit(catena.NewTxn(partition).Add("gold", 1))

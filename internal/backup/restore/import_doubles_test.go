@@ -40,6 +40,10 @@ func TestAnImportRefusesWhatWouldExistTwice(t *testing.T) {
 	}
 	refused(`the ID "payment" of partition "shop"`, export(old))
 	refused(`the ID "payment" of partition "shop"`, export(old, "--partition", "shop"), "--overwrite")
+	s.commit(catena.NewTxn("shop").Delete("sales"))
+	copying := []string{"restore", old.backup(), "--partition", "shop", "--as", "shop"}
+	s.refuses("have each applied the IDs payment", copying...)
+	s.run(append(copying, "--split-commits")...)
 
 	// The sword has gone to another key, beside a key that stays or alone.
 	s.commit(catena.NewTxn("realm").Put("bob/name", nil).Put("bob/sword", nil))
