@@ -6,8 +6,8 @@ Area: backups and archives. State: fixed.
 
 **Cause:** each shard was checked and changed alone, and by its own time, which stands still while it is idle.
 
-**Fix:** before any shard keeps less, the command asks all. It judges the archive's time by the latest of the shards' times, their heads' clocks and its own. A wrong clock can thus only cause a refusal.
+**Fix:** before any shard keeps less, the command asks all that answer within 2 s. It takes the latest time that any has heard of each archive, since a shard without ranges hears of none. It judges that by the latest of the shards' times, their heads' clocks and its own. A wrong clock can thus only cause a refusal.
 
 **Test:** `TestNoShardKeepsLessThanAnArchiveLacks`.
 
-**Cost:** to shorten the feed or turn it off, every shard must answer.
+**Cost:** 2 s while a shard is down. At first we demanded every shard's answer, but then one that is down kept `feed --off` from freeing the others' disks.

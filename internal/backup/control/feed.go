@@ -28,16 +28,26 @@ func (c *Cluster) Feed(ctx context.Context, to *changes.Settings) ([]changes.Rea
 		return now.reaches, err
 	}
 	// This takes every shard's answer, so it is asked only where it is needed.
-	all := sync.OnceValues(func() (feedSurvey, error) { return c.surveyFeed(ctx) })
+	common := sync.OnceValues(func() (changes.Settings, error) {
+		all, err := c.surveyFeed(ctx)
+		return Widest(all.reaches), err
+	})
+	// A slot speaks for the whole cluster, so a shard that is down need not keep the others from freeing their disks.
+	most := sync.OnceValue(func() feedSurvey {
+		ctx, cancel := context.WithTimeout(ctx, glanceFor)
+		defer cancel()
+		answered, _ := c.surveyFeed(ctx)
+		return answered
+	})
 	if to.Size > 0 && !to.On() {
-		if now, err := all(); err != nil || !Widest(now.reaches).On() {
+		if now, err := common(); err != nil || !now.On() {
 			return nil, cmp.Or(err, errors.New("the change feed is off; turn it on with --keep"))
 		}
 	}
 	var reaches []changes.Reach
 	// A range that leaves a shard later takes its feed along, so the tables name all shards that could lack one.
 	if err := c.UntilAllKnown(func() (named int, err error) {
-		if reaches, named, err = c.setFeedOfKnown(ctx, *to, all); err != nil {
+		if reaches, named, err = c.setFeedOfKnown(ctx, *to, common, most); err != nil {
 			return 0, err
 		}
 		// A shard that was added meanwhile may have been offered a range with the old settings.
@@ -109,18 +119,18 @@ func (c *Cluster) ReleaseArchive(ctx context.Context, archive changes.ArchiveID)
 
 var errGap = errors.New("would get a gap")
 
-// feedSurvey is what all shards have.
+// feedSurvey is what the shards that have answered have.
 type feedSurvey struct {
 	reaches []changes.Reach
 	// now is by the latest of all clocks, so one that is wrong can only cause a refusal.
 	now int64
 }
 
-// checkSpares fails if settings that keep less would drop what an archive lacks, in any shard.
+// checkSpares fails if settings that keep less would drop what an archive lacks, going by these shards and the one that is to take them.
 // Below level 3 there is no release, so a shorter Keep stands for one.
-func (s feedSurvey) checkSpares(next changes.Settings, level release.Level) error {
-	archives := Archives(s.reaches)
-	if len(archives) == 0 || next.On() && (archives[0].Time >= s.now-next.Keep.Milliseconds() || level < release.Level3) {
+func (s feedSurvey) checkSpares(own *changes.Standing, next changes.Settings, level release.Level) error {
+	archives := Archives(append(slices.Clip(s.reaches), own.Reach))
+	if len(archives) == 0 || next.On() && (archives[0].Time >= max(s.now, own.Time)-next.Keep.Milliseconds() || level < release.Level3) {
 		return nil
 	}
 	first := archives[0]
@@ -158,8 +168,8 @@ func (c *Cluster) surveyFeed(ctx context.Context) (feedSurvey, error) {
 }
 
 // setFeedOfKnown also returns the number of shards, going by their range tables once they have the settings.
-// A shard without a feed takes from the others what to leaves open, and none keeps less before all have been checked.
-func (c *Cluster) setFeedOfKnown(ctx context.Context, to changes.Settings, all func() (feedSurvey, error)) ([]changes.Reach, int, error) {
+// A shard without a feed takes from common what to leaves open. None keeps less before most has been checked.
+func (c *Cluster) setFeedOfKnown(ctx context.Context, to changes.Settings, common func() (changes.Settings, error), most func() feedSurvey) ([]changes.Reach, int, error) {
 	reaches, named := make([]changes.Reach, c.Shards), make([]int, c.Shards)
 	err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
 		var now changes.Standing
@@ -169,19 +179,16 @@ func (c *Cluster) setFeedOfKnown(ctx context.Context, to changes.Settings, all f
 		var next changes.Settings
 		if to != next {
 			if !now.On() {
-				others, err := all()
-				if err != nil {
+				var err error
+				if now.Settings, err = common(); err != nil {
 					return err
 				}
-				now.Settings = Widest(others.reaches)
 			}
 			keep := cmp.Or(to.Keep, now.Keep)
 			next = changes.Settings{Keep: keep, KeepValues: keep, Size: cmp.Or(to.Size, now.Size, usualFeedSize)}
 		}
 		if next.Keep < now.Keep {
-			if others, err := all(); err != nil {
-				return err
-			} else if err := others.checkSpares(next, c.Newest().Level); err != nil {
+			if err := most().checkSpares(&now, next, c.Newest().Level); err != nil {
 				return err
 			}
 		}
