@@ -27,7 +27,8 @@ func TestNamedIDsEndAndMoveWithTheirRealm(t *testing.T) {
 	if text := s.contents(file); strings.Count(text, `"id":`) != 3 || strings.Count(text, `"id_bytes":`) != 0 || strings.Count(text, "expires_at_ms") != 1 {
 		t.Fatalf("the export is %s", text)
 	}
-	if code, _, notes := s.run("import", "--partition", "new", file); code != 0 || !strings.Contains(notes, "imported 2 IDs; 1 more") {
+	s.fails(3, `the ID "bob/1"`, "import", "--partition", "new", file)
+	if code, _, notes := s.run("import", "--partition", "new", file, "--merge"); code != 0 || !strings.Contains(notes, "imported 2 IDs; 1 more") {
 		t.Fatalf("the import exited with %d: %s", code, notes)
 	}
 	pay("1", "new", "ann/1")
