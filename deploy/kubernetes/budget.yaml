@@ -1,4 +1,4 @@
-# A pod is ready only once any one process can be stopped, so members and nodes share one budget.
+# Members and nodes share one budget, so no pod is evicted while any other is away or catching up.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:

@@ -16,10 +16,12 @@ metadata:
   name: catena-node
 spec:
   serviceName: catena-node
-  # Keep it a multiple of the number of zones, and drain a node before you lower it.
+  # Keep it a multiple of the number of zones. The manual has the steps for lowering it.
   replicas: 3
-  # No pod can become ready alone. Updates still go one pod at a time.
+  # No pod can become ready alone.
   podManagementPolicy: Parallel
+  # Kubernetes' own rolling update ignores the disruption budget, and stops a pod while another is away. Run update.sh.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app.kubernetes.io/name: catena, app.kubernetes.io/component: node}
   template:
@@ -77,18 +79,21 @@ spec:
             - {name: CATENA_TLS_KEY, value: /etc/catena/tls.key}
           ports:
             - {name: catena, containerPort: 7400}
-          # /readyz passes while a node is still catching up. This keeps a new pod unready, and so an update or a drain
-          # waiting, until the next process can be stopped. The pod serves meanwhile, and is never killed for waiting.
+          # This keeps a new pod unready, and so an update or a drain waiting, until the next process can be stopped.
+          # The pod serves meanwhile, and is never killed for waiting.
           startupProbe:
             exec:
               command: [/catena, wait, --for, 20s]
             periodSeconds: 5
             timeoutSeconds: 30
             failureThreshold: 100000000
+          # A node that was paused or cut off catches up without a restart. Readiness decides no traffic, so one failure is enough.
           readinessProbe:
-            httpGet: {path: /readyz, port: catena}
-            periodSeconds: 5
-            timeoutSeconds: 5
+            httpGet: {path: "/readyz?caught-up", port: catena}
+            periodSeconds: 2
+            timeoutSeconds: 2
+            failureThreshold: 1
+            successThreshold: 2
           livenessProbe:
             httpGet: {path: /healthz, port: catena}
             periodSeconds: 10
@@ -105,7 +110,10 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/catena}
             - {name: tls, mountPath: /etc/catena, readOnly: true}
+            - {name: tmp, mountPath: /tmp}
       volumes:
+        # Commands that you run in the pod, such as an import from a pipe, need temporary files.
+        - {name: tmp, emptyDir: {}}
         - name: tls
           secret: {secretName: catena-tls, defaultMode: 0440}
   volumeClaimTemplates:

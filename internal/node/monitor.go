@@ -23,7 +23,7 @@ func (n *node) monitorRoutes(mux *http.ServeMux, feed *feedserver.Server) {
 		n.collect(s)
 		n.collectFeed(s, feed)
 	}
-	monitor.Routes(mux, monitor.Process{Network: &n.Network, Ready: n.ready, Collect: collect})
+	monitor.Routes(mux, monitor.Process{Network: &n.Network, Ready: n.ready, CaughtUp: n.caughtUp, Collect: collect})
 	statuspage.Routes(mux, &n.Network, n.agent.Status)
 	partitions.Node{Heat: n.replicas.Heat, Weigh: n.weigh}.Routes(mux)
 	mux.HandleFunc("GET "+admin.ActivityPath, func(w http.ResponseWriter, _ *http.Request) {
@@ -64,6 +64,30 @@ func (n *node) ready(context.Context) error {
 		return fmt.Errorf("the membership service counts this node as %s", m.Nodes[n.self.Node].State)
 	case len(health.Cut) > 0 && len(health.Cut) >= int(n.health.neighbours.Load()) && !n.agent.InContact():
 		return errors.New("the node hears neither the membership service nor any neighbour")
+	}
+	return nil
+}
+
+// caughtUp is for a node that is ready.
+func (n *node) caughtUp() error {
+	if !n.agent.InContact() {
+		return errors.New("the node is not in contact with the membership leader")
+	}
+	return checkCaughtUp(n.newestMap(), n.self, n.agent.Reports())
+}
+
+// checkCaughtUp fails if a chain that is not whole has the node as a joiner, or does without its copy.
+// Its full members pass, so that one failure does not make every node unready.
+func checkCaughtUp(m *cluster.Map, self cluster.Peer, reports []cluster.Report) error {
+	held := map[cluster.ShardID]bool{}
+	for _, r := range reports {
+		held[r.Shard] = !r.Erased
+	}
+	for _, c := range m.Shards {
+		i := c.Index(self)
+		if i >= len(c.FullMembers()) || i < 0 && held[c.Shard] && !c.Whole(m.Settings.Replicas) {
+			return fmt.Errorf("the node has yet to catch up with shard %d", c.Shard)
+		}
 	}
 	return nil
 }

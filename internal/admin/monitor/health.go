@@ -24,7 +24,7 @@ const (
 )
 
 // health answers health checks, in plain HTTP and in gRPC.
-type health struct{ ready func() error }
+type health struct{ ready, caughtUp func() error }
 
 func (h health) routes(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+HealthPath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
@@ -35,7 +35,11 @@ func (h health) routes(mux *http.ServeMux) {
 }
 
 func (h health) serveReady(w http.ResponseWriter, r *http.Request) {
-	switch caller, err := transport.CallerOf(r.Context()), h.ready(); {
+	err := h.ready()
+	if err == nil && h.caughtUp != nil && r.URL.Query().Has(CaughtUpQuery) {
+		err = h.caughtUp()
+	}
+	switch caller := transport.CallerOf(r.Context()); {
 	case err == nil:
 		fmt.Fprintln(w, "ready")
 	case caller.HasSomewhere(transport.Reader):

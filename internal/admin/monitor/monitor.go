@@ -25,13 +25,18 @@ const (
 	ProfilePath = "/debug/pprof/"
 )
 
-// Process is a node or a member of the membership service. Neither function
+// CaughtUpQuery has ReadyPath ask for Process.CaughtUp too.
+const CaughtUpQuery = "caught-up"
+
+// Process is a node or a member of the membership service. No function
 // may wait for a disk, since they matter most when it has stalled.
 type Process struct {
 	Network *transport.Network
 	// Ready returns why the process cannot do its job now, or nil.
-	Ready   func(context.Context) error
-	Collect func(Scrape)
+	Ready func(context.Context) error
+	// CaughtUp returns why a shard lacks a copy that the process should have, or nil. It is nil for a member.
+	CaughtUp func() error
+	Collect  func(Scrape)
 }
 
 // Routes adds the paths to mux.
@@ -42,7 +47,7 @@ func Routes(mux *http.ServeMux, p Process) {
 	registry.MustRegister(collector{p, ready}, collectors.NewGoCollector(), collectors.NewBuildInfoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux.Handle("GET "+MetricsPath, promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
-	health{ready}.routes(mux)
+	health{ready, p.CaughtUp}.routes(mux)
 	mux.HandleFunc("GET "+ProfilePath, pprof.Index)
 	mux.HandleFunc("GET "+ProfilePath+"profile", pprof.Profile)
 	mux.HandleFunc("GET "+ProfilePath+"trace", pprof.Trace)
