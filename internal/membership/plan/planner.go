@@ -125,6 +125,7 @@ func (p *Planner) decide(s *shard) {
 		return
 	}
 	p.repairer.noteSwitch(s)
+	p.recoverer.noteFeed(s)
 	p.recoverer.noteRanges(s)
 	p.placer.callOffMove(s)
 	p.placer.rehome(s)

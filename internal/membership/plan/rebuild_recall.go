@@ -18,6 +18,7 @@ func recall(r *state.ShardRecord, callers []caller) {
 		r.Config.Cessions = r.Config.Cessions.Join(known.Cessions)
 		if c.Since > newest {
 			newest, r.Config.Switches, r.Config.LastFrozen = c.Since, known.Switches, known.LastFrozen
+			r.Config.Feed = known.Feed
 		}
 	}
 }

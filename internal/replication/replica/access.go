@@ -3,7 +3,9 @@ package replica
 import (
 	"slices"
 
+	"example.com/catena/internal/base/protocol/changes"
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/storage/store/record"
 )
 
@@ -23,6 +25,7 @@ func (r *replica) reportAccess() {
 
 func (r *replica) withAccess(report cluster.Report) cluster.Report {
 	report.Access, report.Switch, report.Switches, report.Spell = cluster.Unrestricted, "", 0, 0
+	report.TellsFeed, report.Feed = false, cluster.FeedSettings{}
 	if report.Backlog, report.Archive, report.Unchecked = false, "", ""; r.store == nil {
 		return report
 	}
@@ -38,6 +41,10 @@ func (r *replica) withAccess(report cluster.Report) cluster.Report {
 	if r.chain != nil && r.chain.Leading() && r.store.Applied().Epoch == report.Epoch {
 		if report.Spell = r.store.Spell(); report.Spell != 0 && !report.Spell.Moving() {
 			report.Committed = r.store.Applied()
+		}
+		config, feed := r.config.Load(), r.store.FeedSettings()
+		if r.level >= release.Level4 && (feed != config.Feed || config.FeedToRedo() != cluster.FeedSettings{}) {
+			report.TellsFeed, report.Feed = true, feed
 		}
 	}
 	report.Unchecked = r.whyUnchecked()
@@ -92,6 +99,20 @@ func (r *replica) redoSwitches() {
 	}
 	if r.lacksCessions() {
 		r.proposeSwitch(record.Switch{Kind: record.NoteCessions, After: step.After, Cessions: config.Cessions})
+	}
+}
+
+// redoFeed has a head commit the settings of the change feed that a recovery has lost, before any write.
+func (r *replica) redoFeed() {
+	least := r.config.Load().FeedToRedo()
+	if least == (cluster.FeedSettings{}) || !r.chain.Leading() || r.feedRedoneIn == r.chain.Next().Epoch {
+		return
+	}
+	r.feedRedoneIn = r.chain.Next().Epoch
+	if has := r.store.FeedSettings(); has.Widen(least) != has {
+		to := has.Widen(least)
+		r.proposeRecord(&record.SetFeed{Settings: changes.Settings{Keep: to.Keep, KeepValues: to.Keep, Size: to.Size}}, func(error) {})
+		r.more = true
 	}
 }
 

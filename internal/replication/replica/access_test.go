@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/catena/internal/base/protocol/cluster"
 )
@@ -23,4 +24,20 @@ func TestAHeadTakesBackNoRangeBeforeItHasAppliedItsOpening(t *testing.T) {
 		head.Tick()
 		return len(head.report.Load().Table()) == 0
 	})
+}
+
+func TestAHeadTurnsOnTheFeedThatARecoveryHasLost(t *testing.T) {
+	known := cluster.FeedSettings{Keep: time.Hour, Size: 1 << 20}
+	for lostIn, want := range map[cluster.Era]cluster.FeedSettings{0: {}, 1: known} {
+		r := newRig(t)
+		head := r.start("head")
+		head.configure(&cluster.Config{Epoch: 1, Era: 1, LostIn: lostIn, Feed: known, Members: []cluster.Member{head.as(cluster.Full)}, Open: true})
+		r.until("the head leads", func() bool { return head.CheckHead(0) == nil })
+		_, err := head.Commit(t.Context(), 0, nil)
+		r.must(err)
+		r.until("it has told the service", func() bool { return head.report.Load().TellsFeed })
+		if got := head.report.Load().Feed; got != want {
+			t.Errorf("with the loss %d, the feed is %+v", lostIn, got)
+		}
+	}
 }

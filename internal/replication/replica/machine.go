@@ -153,6 +153,7 @@ type Store interface {
 	Locks() record.Locks
 	Checked() ids.Millis
 	HasFeed() bool
+	FeedSettings() cluster.FeedSettings
 	Ranges() cluster.RangeTable
 	Flush()
 	FlushIfNear(logNear bool)

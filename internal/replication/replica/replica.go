@@ -55,6 +55,8 @@ type replica struct {
 	// replayingSince is zero unless the replica counts among the set's replays.
 	replayingSince time.Time
 	folder         folder
+	// feedRedoneIn is the last epoch in which it has proposed settings that a recovery had lost.
+	feedRedoneIn cluster.Epoch
 	// nextSlowLine is the earliest time for the next line about a slow call.
 	nextSlowLine time.Duration
 

@@ -120,6 +120,7 @@ func (r *replica) advance() {
 		return
 	}
 	r.redoSwitches()
+	r.redoFeed()
 	if r.reads.serve(r); r.propose() {
 		r.forward()
 	}

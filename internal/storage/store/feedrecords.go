@@ -35,6 +35,11 @@ func (x *recordExecution) admitFeedChange(rec record.Record) error {
 // HasFeed reports whether the feed is on, as of the last entry applied.
 func (s *Shard) HasFeed() bool { return s.applied.Feed.On() }
 
+// FeedSettings returns those of the last entry applied.
+func (s *Shard) FeedSettings() cluster.FeedSettings {
+	return cluster.FeedSettings{Keep: s.applied.Feed.Keep, Size: s.applied.Feed.Size}
+}
+
 // tendFeedEvery is how often a head looks at the floors, and logs the time of an idle shard that is being archived.
 const tendFeedEvery = time.Second
 

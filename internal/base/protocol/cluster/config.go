@@ -47,6 +47,9 @@ type Config struct {
 	LastFrozen bool   `json:"last_frozen,omitempty"`
 	// Cessions are all that the service knows of, from any shard. The shard serves no call until its data has them too.
 	Cessions Cessions `json:"cessions,omitempty"`
+	// Feed is what a head last reported of the change feed, and FeedIn was LostIn then. They need level 4.
+	Feed   FeedSettings `json:"feed,omitzero"`
+	FeedIn Era          `json:"feed_in,omitzero"`
 	// Ranges is the shard's range table, as a head last reported it.
 	Ranges RangeTable `json:"ranges,omitempty"`
 	// Count is the number of shards, added ones included. It is zero until ranges may move.

@@ -45,6 +45,9 @@ type Report struct {
 	// Backlog says that its feed keeps records for an archive which is behind, and Archive is the ID of that, if it is known.
 	Backlog bool   `json:",omitzero"`
 	Archive string `json:",omitempty"`
+	// TellsFeed is set by a leading head while its Feed is news to the service. It needs level 4.
+	TellsFeed bool         `json:",omitzero"`
+	Feed      FeedSettings `json:",omitzero"`
 	// Unchecked, from a head, says why the shard has yet to learn what its guests applied before a forced recovery.
 	Unchecked string `json:",omitempty"`
 	// Ranges is its range table, unless that is empty.
