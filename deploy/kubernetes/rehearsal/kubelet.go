@@ -16,8 +16,11 @@ import (
 	"k8s.io/apimachinery/pkg/types"
 )
 
+// firstPods counts the members and nodes of the manifests.
+const firstPods = 8
+
 var (
-	// guarded is set while Kubernetes may delete a pod only if every shard is whole and every member is up.
+	// guarded is set while Kubernetes may delete a pod only if all others run, and a ready one only if the cluster is whole.
 	guarded atomic.Bool
 	// heldBack is the name of a pod that does not start.
 	heldBack atomic.Value
@@ -62,6 +65,15 @@ func (p *pod) live(life context.Context, returns bool) {
 }
 
 func (p *pod) checkMayStop() {
+	dns.Lock()
+	count := len(pods)
+	dns.Unlock()
+	if count < firstPods {
+		log.Fatalf("Kubernetes deletes %s while only %d pods run", p.Name, count)
+	}
+	if !p.ready.Load() {
+		return
+	}
 	text, _ := operator("status", "--json").Output()
 	type member struct{ State string }
 	var status struct {
