@@ -13,7 +13,7 @@ import (
 	"example.com/catena/internal/cli/launch"
 )
 
-func TestASourceThatWentBackWithTheServiceStopsAtTheHaltAndNamesItsLoss(t *testing.T) {
+func TestASourceThatWentBackWithTheServiceStopsAtTheHaltAndKeepsItsWrites(t *testing.T) {
 	testcluster.Long(t)
 	// A failover in the lost history would leave the new nodes an epoch that the old folders lack, and the rebuild would wait for accept-loss.
 	c := testcluster.New(t, testcluster.Options{Settings: launch.Settings{Nodes: 3, Shards: 1}, MemberFlags: testcluster.PatientService})
@@ -74,8 +74,14 @@ func TestASourceThatWentBackWithTheServiceStopsAtTheHaltAndNamesItsLoss(t *testi
 	s.must(s.WaitWhole(s.ctx))
 	s.pay(2)
 	s.awaitCurrent(c, "the warning outlasts a restart", warns)
-	chain, err := s.Chain(s.ctx, 0)
-	s.must(err)
-	s.ok("discard", chain[0].Name, "--shard", "0")
+	kept := s.awaitStatus("the rows are still kept", func(status *admin.Status) bool { return len(status.Shards) > 0 && len(status.Shards[0].KeptBy) > 0 })
+	s.fails(failure, "under an alarm", "reshard", "1")
+	s.ok("discard", string(kept.Shards[0].KeptBy[0]))
 	s.awaitCurrent(c, "the warning has ended", func(status *admin.Status) bool { return status.Whole && !warns(status) })
+	// The head hears of the discard a moment after the status has.
+	s.awaitStatus("the range can move back", func(*admin.Status) bool {
+		code, _, _ := s.run("reshard", "1")
+		return code == 0
+	})
+	s.prints("100\n", "get", moved, "gold")
 }

@@ -25,6 +25,8 @@ With the members' folders emptied instead, the shard waits for the stopped nodes
 
 **Versions that rest on chance** have the same proof. Two histories that start from equal files, with no message between them, can differ only by a clock or by random bits. See [the limits](../limits-without-evidence.md#versions).
 
-**Test.** `TestASourceThatWentBackWithTheServiceStopsAtTheHaltAndNamesItsLoss` and `TestAHaltClosesOnlyTheChainsThatWereResumedWithoutItsWitness`.
+**Test.** `TestASourceThatWentBackWithTheServiceStopsAtTheHaltAndKeepsItsWrites` and `TestAHaltClosesOnlyTheChainsThatWereResumedWithoutItsWitness`.
 
 **Since then** a restarted service [hears from every chain first](../one-history-after-a-restart.md), so this takes a target whose nodes were all added after the copy.
+
+The rows are [now kept](forfeited-rows-are-erased.md).

@@ -314,6 +314,25 @@ func (mv *moves) openLostRanges() {
 	}
 }
 
+// discardForfeits is the operator's part too.
+func (mv *moves) discardForfeits() {
+	for _, s := range mv.shards {
+		if mv.moveGap == 0 || !s.config.Open {
+			continue
+		}
+		if r := mv.byName[s.config.Members[0].Node].latest.replica(s.id); r != nil && r.hasSoundDatabase() && r.db.KeepsForfeited() {
+			mv.service.order(func(p *plan.Planner) (*state.Change, error) {
+				for _, m := range s.config.FullMembers() {
+					if !slices.Contains(mv.service.state.Shard(s.id).Aside, m.Node) && slices.Contains(p.Status.Explain(s.id).KeptBy, m.Node) {
+						return unlessRefused(p.Commands.Discard(m.Node, &s.id)), nil
+					}
+				}
+				return nil, nil
+			})
+		}
+	}
+}
+
 // checkErased follows a flush of all that the database has applied.
 func (d *database) checkErased(in *modelState) {
 	if status := d.MoveStatus(); d.moveGap == 0 || status.Sending != nil || status.Receiving != nil || status.Erasing {

@@ -50,6 +50,7 @@ func (w *world) settle() {
 			w.failf("not settled %v after the faults stopped: %v", patience, err)
 		}
 		w.moves.openLostRanges()
+		w.moves.discardForfeits()
 		w.runFor(2 * tick)
 	}
 }

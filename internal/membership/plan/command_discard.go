@@ -18,7 +18,7 @@ func (j *Commands) Discard(name cluster.NodeName, only *cluster.ShardID) (*state
 	}
 	shards := slices.DeleteFunc(j.keeper.alarmedShards(n), func(s *shard) bool { return only != nil && s.id != *only })
 	switch {
-	case len(shards) == 0 && only != nil && j.dismissForfeits(n, *only):
+	case len(shards) == 0 && j.dismissForfeits(n, only):
 		return j.change(), nil
 	case len(shards) == 0 && only != nil:
 		return nil, fmt.Errorf("node %q keeps no copy of shard %d under an alarm", name, *only)
@@ -45,14 +45,18 @@ func (j *Commands) Discard(name cluster.NodeName, only *cluster.ShardID) (*state
 	return j.change(), nil
 }
 
-// dismissForfeits ends that warning, and reports whether n is a member of a shard that had it.
-func (j *Commands) dismissForfeits(n *node, id cluster.ShardID) bool {
-	if int(id) >= len(j.shards) || indexOf(j.shards[id].record.Config.Members, n.Node) < 0 {
-		return false
+// dismissForfeits ends that warning in one shard, or else in all that keep the rows. It reports whether n is a member of any such.
+func (j *Commands) dismissForfeits(n *node, only *cluster.ShardID) (found bool) {
+	for _, id := range n.shards {
+		s := j.shards[id]
+		if !slices.Contains(s.members, n) || only == nil && !s.keepsForfeits() || only != nil && id != *only {
+			continue
+		}
+		for _, o := range s.forfeits() {
+			found = true
+			j.edit(s, func(r *state.ShardRecord) { r.ForfeitsSeen = max(r.ForfeitsSeen, o.Since) })
+		}
+		j.keeper.releaseForfeits(s)
 	}
-	forfeits := j.shards[id].forfeits()
-	for _, o := range forfeits {
-		j.edit(j.shards[id], func(r *state.ShardRecord) { r.ForfeitsSeen = max(r.ForfeitsSeen, o.Since) })
-	}
-	return len(forfeits) > 0
+	return found
 }

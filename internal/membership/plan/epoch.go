@@ -27,7 +27,7 @@ func nextEpoch(r *state.ShardRecord, members []cluster.Member) *state.ShardRecor
 		Shard: r.Config.Shard, Epoch: max(r.Config.Epoch+1, r.Config.Origin+1, r.Rifts.Until()), Follows: r.Config.LastOpened(), Era: r.Config.Era, LostIn: r.Config.LostIn, ForkedIn: r.Config.ForkedIn,
 		Origin: r.Config.Origin, Switches: r.Config.Switches, LastFrozen: r.Config.LastFrozen, Cessions: r.Config.Cessions, Members: members, Late: r.Config.Late,
 		Ranges: r.Config.Ranges, Count: r.Config.Count, Doubt: r.Config.Doubt, Spell: r.Config.Spell, SpellIn: r.Config.SpellIn,
-		Feed: r.Config.Feed, FeedIn: r.Config.FeedIn,
+		Feed: r.Config.Feed, FeedIn: r.Config.FeedIn, ForfeitsSeen: r.Config.ForfeitsSeen,
 	}
 	if r.Config.Origin == 0 && r.Config.Epoch.Generation() > 0 {
 		next.Config.Origin = r.Config.Epoch

@@ -25,7 +25,7 @@ func (r *replica) reportAccess() {
 
 func (r *replica) withAccess(report cluster.Report) cluster.Report {
 	report.Access, report.Switch, report.Switches, report.Spell = cluster.Unrestricted, "", 0, 0
-	report.TellsFeed, report.Feed = false, cluster.FeedSettings{}
+	report.TellsFeed, report.Feed, report.KeepsForfeited = false, cluster.FeedSettings{}, false
 	if report.Backlog, report.Archive, report.Unchecked = false, "", ""; r.store == nil {
 		return report
 	}
@@ -47,7 +47,7 @@ func (r *replica) withAccess(report cluster.Report) cluster.Report {
 			report.TellsFeed, report.Feed = true, feed
 		}
 	}
-	report.Unchecked = r.whyUnchecked()
+	report.Unchecked, report.KeepsForfeited = r.whyUnchecked(), r.store.KeepsForfeited()
 	origin := r.store.Origin()
 	if settings := r.set.settings.Load(); settings != nil {
 		report.Access = origin.Access(settings.Closes(r.shard))

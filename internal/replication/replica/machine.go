@@ -130,6 +130,7 @@ type Store interface {
 	Moving(tick bool) bool
 	InDoubt() bool
 	Forfeited() cluster.RangeTable
+	KeepsForfeited() bool
 	Spell() cluster.Spell
 	MoveStatus() store.MoveStatus
 	BeginMove(r cluster.HashRange, to cluster.ShardID) error

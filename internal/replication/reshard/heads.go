@@ -135,6 +135,8 @@ func busyWith(shard cluster.ShardID, s *store.MoveStatus) error {
 		return fmt.Errorf("shard %d is handing a range to shard %d", shard, s.Sending.Shard)
 	case s.Receiving != nil:
 		return fmt.Errorf("shard %d has an unfinished copy from shard %d", shard, s.Receiving.Shard)
+	case s.Keeping:
+		return final{fmt.Errorf("shard %d keeps rows that it no longer owns under an alarm, and `catena status` says how to end that", shard)}
 	case s.Erasing:
 		return fmt.Errorf("shard %d is erasing rows that it no longer owns", shard)
 	}

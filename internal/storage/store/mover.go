@@ -63,6 +63,7 @@ func (s *Shard) Configure(c *cluster.Config) {
 		s.mover.survey = nil
 	}
 	s.doubt, s.shardCount, s.lostIn, s.forkedIn, s.mover.stirred = c.Doubt, c.Count, c.LostIn, c.ForkedIn, true
+	s.forfeitsSeen = c.ForfeitsSeen
 	if s.spellKnown, s.recordedSpell = c.Spell.Moving(), 0; c.SpellIn == c.Epoch {
 		s.recordedSpell = c.Spell
 	}
@@ -242,7 +243,7 @@ func (x *callExecution) isLitter(partition []byte) bool {
 
 // tendErasure has one page under way at a time, so that a trade never waits in the chain behind more.
 func (x *moveExecution) tendErasure() {
-	v, litter := &x.mover, x.overlay.Meta.Moves.Litter
+	v, litter := &x.mover, x.erasable(&x.overlay.Meta)
 	if len(litter) == 0 || x.now.Shortage.State >= cluster.DiskExhausted {
 		v.erasure = nil
 		return

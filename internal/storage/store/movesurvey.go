@@ -1,7 +1,10 @@
 package store
 
 import (
+	"slices"
+
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store/record"
 )
@@ -15,6 +18,26 @@ func (s *Shard) OpenLostRanges() {
 
 // Forfeited is move.State.Forfeited, as of the last entry applied.
 func (s *Shard) Forfeited() cluster.RangeTable { return s.applied.Moves.Forfeited }
+
+// KeepsForfeited reports whether an erasure waits for an operator, as of the last entry applied.
+func (s *Shard) KeepsForfeited() bool {
+	return len(s.erasable(&s.applied)) < len(s.applied.Moves.Litter)
+}
+
+// erasable returns the litter up to the first forfeited range that may have the only copy of acknowledged writes.
+// A shard serves a range that has moved only if the service has gone back too, and that ends in a rebuild.
+func (s *Shard) erasable(state *record.Meta) []cluster.HashRange {
+	litter := state.Moves.Litter
+	if state.Level < release.Level4 || state.Position.Epoch.Generation() == 0 {
+		return litter
+	}
+	for _, o := range state.Moves.Forfeited {
+		if i := slices.IndexFunc(litter, o.Overlaps); i >= 0 && o.Since > s.forfeitsSeen {
+			litter = litter[:i]
+		}
+	}
+	return litter
+}
 
 // hearAsk is for a closed shard too, or two of them would wait for each other.
 func (x *moveExecution) hearAsk(m *move.Message) {

@@ -52,6 +52,8 @@ type Config struct {
 	FeedIn Era          `json:"feed_in,omitzero"`
 	// Ranges is the shard's range table, as a head last reported it.
 	Ranges RangeTable `json:"ranges,omitempty"`
+	// ForfeitsSeen is the newest word in Report.Forfeited whose rows an operator has let the shard erase. It needs level 4.
+	ForfeitsSeen uint64 `json:"forfeits_seen,omitzero"`
 	// Count is the number of shards, added ones included. It is zero until ranges may move.
 	Count int `json:"count,omitzero"`
 	// Doubt is the last epoch since then at which the shard may have lost entries, and with them the end of its ownership of a range.

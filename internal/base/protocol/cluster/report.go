@@ -54,6 +54,8 @@ type Report struct {
 	Ranges *RangeTable `json:",omitempty"`
 	// Forfeited has the ranges that a survey has taken from the shard, unless there are none.
 	Forfeited *RangeTable `json:",omitempty"`
+	// KeepsForfeited says that it has rows of those, and erases them only on an operator's word.
+	KeepsForfeited bool `json:",omitzero"`
 	// Spell is a leading head's, while it moves ranges or the service takes it to. Committed is past the end of one that is over.
 	Spell Spell `json:",omitzero"`
 	// Erased says that the node no longer has a copy. It is the last report.
