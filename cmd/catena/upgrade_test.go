@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	levels "example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
@@ -124,7 +125,7 @@ func openKilledCluster(t *testing.T, release string) {
 		fmt.Fprintf(&want, `{"partition":%q,"key":"gold","counter":"%d"}`+"\n", name, gold)
 	}
 	// The second start is on what the first has made of the folders.
-	for _, level := range []string{cmp.Or(ownLevels[release], "Level: 2;"), "Level: 3"} {
+	for _, level := range []string{cmp.Or(ownLevels[release], "Level: 2;"), fmt.Sprintf("Level: %d\n", levels.Highest)} {
 		up := s.start(s.command("up", "--dir", dir, "--memory", "1GiB"))
 		up.await("ready")
 		checkOldIDs(s)
