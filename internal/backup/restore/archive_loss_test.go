@@ -3,6 +3,7 @@ package restore_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/store"
@@ -50,19 +52,30 @@ func TestAnArchiveMixesNoHistoriesAfterAForcedRecovery(t *testing.T) {
 	}
 }
 
+// At level 3 the archiver gives the shard its feed again, and from level 4 the membership service does.
 func TestAnArchiveGoesOnAfterAShardWasEmptied(t *testing.T) {
-	testcluster.Parallel(t)
-	testcluster.InjectsFaults(t)
-	old, dir := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true}), filepath.Join(t.TempDir(), "archive")
-	old.run("thaw", "--without-restore")
-	old.run("feed", "--keep", "1h")
-	old.archiveTo(dir).stop()
-	old.loseShard(0)
-	old.run("thaw", "--without-restore")
-	archiver := old.archiveTo(dir)
-	_, at := old.tick()
-	archiver.stop()
-	old.run("restore", dir, "--check-only", "--at", stamp(at))
+	t.Parallel()
+	for _, level := range []release.Level{release.Level3, release.Highest} {
+		t.Run(fmt.Sprint("level ", level), func(t *testing.T) {
+			testcluster.Parallel(t)
+			testcluster.InjectsFaults(t)
+			settings := launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true}
+			old, dir := startWith(t, testcluster.Options{Settings: settings, Prepare: atLevel(level)}), filepath.Join(t.TempDir(), "archive")
+			old.run("thaw", "--without-restore")
+			old.run("feed", "--keep", "1h")
+			if level > release.Level3 {
+				// A shard that keeps its feed leaves a gap only if it has lost a write.
+				old.commit(catena.NewTxn(testcluster.PartitionsByShard("realm-", 2)[0]).Add("gold", 5))
+			}
+			old.archiveTo(dir).stop()
+			old.loseShard(0)
+			old.run("thaw", "--without-restore")
+			archiver := old.archiveTo(dir)
+			_, at := old.tick()
+			archiver.stop()
+			old.run("restore", dir, "--check-only", "--at", stamp(at))
+		})
+	}
 }
 
 // hasTrace tells the refusal for a trace from that for a gap, which every name gets.
