@@ -75,7 +75,7 @@ internal sealed class Update(Calls calls, string home, RequestId id, bool shared
             if (mayHaveOutcome) return (await SettleAsync(thrown.SourceException), null);
             thrown.Throw();
         }
-        if (run.Ops.Count > 0 || mayHaveOutcome) return await CommitAsync(run.Ops, view.Guards);
+        if (run.Ops.Count > 0 || mayHaveOutcome) return await CommitAsync(run.Ops, view.Guards.Beside(run.Ops.Count));
         // The last read has revalidated all the others, so it is the transaction's place in the order.
         return (new(id, view.Version, [], [], Replay: false), null);
     }

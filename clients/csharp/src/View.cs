@@ -12,7 +12,7 @@ internal sealed class View(Calls calls, string home)
     // The stored keys that the guards cover.
     private readonly Dictionary<Place, Item> seen = [];
 
-    public List<Op> Guards { get; } = [];
+    public Guards Guards { get; } = new();
 
     /// <summary>That of the last read in the home.</summary>
     public ulong Version { get; private set; }
@@ -56,11 +56,11 @@ internal sealed class View(Calls calls, string home)
             .Select(place => place!.Value).Distinct().ToList();
         if (wanted.Count > 0)
         {
-            var snapshot = await ReadAsync(partition, query => wanted.ForEach(place => query.In(place.Partition).Get(place.Key)));
+            var snapshot = await ReadAsync(partition, wanted.Count, query => wanted.ForEach(place => query.In(place.Partition).Get(place.Key)));
             foreach (var (place, item) in wanted.Zip(snapshot.Items))
             {
                 seen[place] = item;
-                Guards.Add(Condition.VersionIs(place.Key, item.Version).In(place.Partition).Op);
+                Guards.AddKey(place.Partition, Condition.VersionIs(place.Key, item.Version));
             }
         }
         return [.. keys.Select(key => ItemAt((partition, key)))];
@@ -112,15 +112,15 @@ internal sealed class View(Calls calls, string home)
 
     private async Task<Page> PageAsync(string partition, Action<Query> ask)
     {
-        var page = (await ReadAsync(partition, ask)).Pages[0];
-        Guards.Add(page.Guard.Op);
+        var page = (await ReadAsync(partition, 1, ask)).Pages[0];
+        Guards.AddPage(partition, page);
         return page;
     }
 
-    private async Task<Snapshot> ReadAsync(string partition, Action<Query> ask)
+    private async Task<Snapshot> ReadAsync(string partition, int operations, Action<Query> ask)
     {
         // The run's home should be the busiest partition. But a run that reads only one guest would hold its keys for nothing.
-        var query = new Query(Guards.Exists(guard => guard.Partition == home) ? home : partition).Guard(Guards).Paged();
+        var query = new Query(Guards.Partitions.Contains(home) ? home : partition).Guard(Guards.Beside(operations)).Paged();
         ask(query.In(partition));
         var snapshot = await calls.ReadAsync(query.Fixed());
         if (query.Home == home) Version = snapshot.Version;

@@ -91,7 +91,7 @@ export class Update {
     const mayHaveOutcome = this.#attempts.inDoubt || this.#shared;
     if (thrown && mayHaveOutcome) return await this.#settle(thrown.error);
     if (thrown) throw thrown.error;
-    if (run.ops.length > 0 || mayHaveOutcome) return await this.#commit(run.ops, view.guards);
+    if (run.ops.length > 0 || mayHaveOutcome) return await this.#commit(run.ops, view.guards.beside(run.ops.length));
     // The last read has revalidated all the others, so it is the transaction's place in the order.
     return { id: this.#id, version: view.version, counters: [], values: [], replay: false };
   }

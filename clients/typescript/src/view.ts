@@ -1,6 +1,7 @@
 import type { Calls } from "./calls.js";
-import { versionIs, type Condition } from "./condition.js";
+import { versionIs } from "./condition.js";
 import { CatenaError } from "./error.js";
+import { Guards } from "./guards.js";
 import type { Range } from "./input.js";
 import { bytesOf, rawKey, within, type RawKey } from "./order.js";
 import { Overlay } from "./overlay.js";
@@ -15,8 +16,7 @@ interface Part {
 
 /** One state of the data, with a run's changes on top. Each read revalidates all before it, so no two may be under way at once. */
 export class View {
-  /** Each names its partition. */
-  readonly guards: Condition[] = [];
+  readonly guards = new Guards();
   /** That of the last read in the home. */
   version = 0n;
   readonly #home: string;
@@ -48,7 +48,7 @@ export class View {
       for (const [i, { partition }] of wanted.entries()) {
         const item = only(items.slice(i, i + 1));
         this.#remember(partition, item);
-        this.guards.push({ ...versionIs(item.keyBytes, item.version), partition });
+        this.guards.addKey(partition, versionIs(item.keyBytes, item.version));
       }
     }
     return keys.map((key) => this.#item(overlay, key));
@@ -100,14 +100,20 @@ export class View {
     const page = only(
       (await this.#read(partition, (home) => ({ scan: [partition === home ? scan : { ...scan, partition }] }))).pages,
     );
-    this.guards.push(page.guard);
+    this.guards.addPage(partition, page);
     return page;
   }
 
   /** A read's home is the run's if anything was read there, since that should be the busiest. Otherwise a run that reads one guest would hold keys for nothing. */
   async #read(partition: string, queryAt: (home: string) => Query): Promise<Snapshot> {
-    const home = this.guards.some((guard) => guard.partition === this.#home) ? this.#home : partition;
-    const snapshot = await this.#calls.read(home, { ...queryAt(home), guards: this.guards, paged: true });
+    const home = this.guards.partitions.has(this.#home) ? this.#home : partition;
+    const { get = [], scan = [] } = queryAt(home);
+    const snapshot = await this.#calls.read(home, {
+      get,
+      scan,
+      guards: this.guards.beside(get.length + scan.length),
+      paged: true,
+    });
     if (home === this.#home) this.version = snapshot.version;
     return snapshot;
   }

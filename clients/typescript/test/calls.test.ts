@@ -302,3 +302,12 @@ test("a run scans more moved values than one reply holds", async ({ name }) => {
     );
   });
 });
+
+test("adjoining pages count as one range", async () => {
+  const p = "adjoining";
+  await client.commit(new Txn(p).put("a", "").put("b", "").put("c", ""));
+  await client.update(p, async (run) => {
+    for (const range of [{ start: "b", end: "c" }, { end: "b" }, { start: "c" }]) await run.scan(range);
+    for (let i = 0; i < 999; i++) run.put(String(i), "");
+  });
+});

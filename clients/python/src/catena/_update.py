@@ -92,7 +92,7 @@ class Update:
                 return await self._settle(raised)
             raise raised
         if run.ops or may_have_outcome:
-            return await self._commit(run.ops, run.view.guards)
+            return await self._commit(run.ops, run.view.guards.beside(len(run.ops)))
         # The last read has revalidated all the others, so it is the transaction's place in the order.
         return Result(self._id, run.view.version, [], [], replay=False)
 

@@ -5,8 +5,9 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 
 from ._calls import Calls
-from ._conditions import Condition, version_is
+from ._conditions import version_is
 from ._errors import Invalid
+from ._guards import Guards
 from ._input import to_bytes
 from ._query import MAX_LIMIT, Item, Page, Place, Query, Scan, Snapshot, scan_after, scan_before
 from .v1 import catena_pb2 as pb
@@ -40,8 +41,7 @@ class View:
     """Each read revalidates all before it, so no two may be under way at once."""
 
     def __init__(self, calls: Calls, home: str) -> None:
-        # Each names its partition.
-        self.guards: list[Condition] = []
+        self.guards = Guards()
         # That of the last read in the home.
         self.version = 0
         self._calls, self._home = calls, home
@@ -78,7 +78,7 @@ class View:
             snapshot = await self._read(partition, [Place(*source) for source in wanted], [])
             for source, item in zip(wanted, snapshot.items, strict=True):
                 self._seen[source] = item
-                self.guards.append(version_is(item.key_bytes, item.version).in_partition(source[0]))
+                self.guards.add_key(source[0], version_is(item.key_bytes, item.version))
         return [self._item(partition, key) for key in keys]
 
     async def scan(self, partition: str, scan: Scan) -> list[Item]:
@@ -119,13 +119,13 @@ class View:
 
     async def _page(self, partition: str, scan: Scan) -> Page:
         [page] = (await self._read(partition, [], [replace(scan, partition=partition)])).pages
-        self.guards.append(page.guard)
+        self.guards.add_page(partition, page)
         return page
 
     async def _read(self, partition: str, get: Sequence[Place], scan: Sequence[Scan]) -> Snapshot:
         # The run's home should be the busiest partition. But a run that reads only one guest would hold its keys for nothing.
-        home = self._home if any(guard.partition == self._home for guard in self.guards) else partition
-        snapshot = await self._calls.read(Query(home, get, scan, self.guards, paged=True))
+        home = self._home if self._home in self.guards.partitions else partition
+        snapshot = await self._calls.read(Query(home, get, scan, self.guards.beside(len(get) + len(scan)), paged=True))
         if home == self._home:
             self.version = snapshot.version
         return snapshot
