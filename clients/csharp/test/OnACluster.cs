@@ -20,6 +20,33 @@ internal sealed class OnACluster(string address)
         }
     }
 
+    public async Task AdjoiningPagesCountAsOneRange()
+    {
+        var p = NewPartition();
+        await client.CommitAsync(new Txn(p).Put("a", "").Put("b", "").Put("c", ""));
+        await client.UpdateAsync(p, async run =>
+        {
+            foreach (var (start, end) in new[] { ("b", "c"), ("", "b"), ("c", "") }) await run.ScanAsync(new() { Start = start, End = end });
+            for (var i = 0; i < 999; i++) run.Put($"{i}", "");
+        });
+    }
+
+    public async Task AFeedCatchesUpBesideQuickerWriters()
+    {
+        var (p, written) = (NewPartition(), 0);
+        async Task WriteTwoPages()
+        {
+            Equal(written < 30, true);
+            for (var i = 0; i < 2; i++) await client.CommitAsync(new Txn(p).Put($"{written++}", new byte[3 << 19]));
+        }
+        await WriteTwoPages();
+        await foreach (var batch in client.ChangesAsync(FeedStart.Oldest, new() { Partition = p }))
+        {
+            if (batch.CaughtUp) break;
+            if (batch.Transactions.Count > 0) await WriteTwoPages();
+        }
+    }
+
     public async Task AnUpdateRunsAgainWheneverWhatItHasReadChanges()
     {
         var (p, guest) = (NewPartition(), NewPartition());

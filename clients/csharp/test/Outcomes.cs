@@ -154,6 +154,19 @@ internal sealed class Outcomes
         Equal((await client.CommitAsync(Trade())).Version, 7UL);
     }
 
+    public async Task APatientCallKeepsNoOtherAtASilentNode()
+    {
+        using var client = new Fake(Silence).Client();
+        using var closing = new CancellationTokenSource();
+        var link = await Link.OpenAsync(await client.Nodes.ConnectAsync(null, null, default), closing.Token);
+        var request = new Request(new(), TimeSpan.MaxValue);
+        Attempt patient = new(request, Patient.Patience), hasty = new(request, TimeSpan.FromMilliseconds(100));
+        link.Send(patient);
+        link.Send(hasty);
+        Equal((await hasty.Task, patient.Task.IsCompleted, link.Retired), (null, false, true));
+        closing.Cancel();
+    }
+
     public async Task AClientOutlivesTheNodeThatItWasGiven()
     {
         var node = new Fake(Applied);

@@ -7,6 +7,7 @@ await (args switch
     ["calls", var address] => Check.All(new OnACluster(address)),
     ["tls", var address, var folder] => Check.All(new WithTls(address, folder)),
     ["faults", var address] => Check.All(new Faults(address)),
+    ["reach", var address, var seconds, var ca, var cert, var key] => WithTls.ReachAsync(address, int.Parse(seconds), new(ca, cert, key)),
     ["relay", var address] => Relay.ServeAsync(address),
     _ => throw new ArgumentException($"there is no part {string.Join(" ", args)}"),
 });

@@ -5,6 +5,24 @@ namespace Catena.Tests;
 /// <summary>The folder has the cluster's certificates, and another CA's in foreign.crt.</summary>
 internal sealed class WithTls(string address, string folder)
 {
+    /// <summary>Makes one read for the contract tests, and prints how it ended.</summary>
+    public static async Task ReachAsync(string address, int seconds, Tls files)
+    {
+        using var client = new Client(address, new() { Tls = files, Timeout = TimeSpan.FromSeconds(seconds) });
+        Console.WriteLine(await Ending(client.GetAsync("p", "k")) switch
+        {
+            null => "APPLIED",
+            CatenaException error => $"{error.Outcome.ToString().ToUpperInvariant()} {error.Message}",
+            var other => throw other,
+        });
+    }
+
+    public void TheFinalDotOfANameIsOnlyForTheResolver()
+    {
+        using var http = new Net.Dialer(new() { Tls = Files("reader") }).Open(new("db.test.:7400", System.Net.IPEndPoint.Parse(address)));
+        Equal(http.BaseAddress!.Host, "db.test");
+    }
+
     public async Task AReaderMayOnlyRead()
     {
         using Client writer = new(address, Patient with { Tls = Files("writer") }), reader = new(address, Patient with { Tls = Files("reader") });

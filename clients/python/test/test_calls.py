@@ -1,6 +1,7 @@
 """Updates, scans, the feed, TLS and the manual, on a real cluster."""
 
 import asyncio
+import itertools
 import random
 import re
 import subprocess
@@ -56,6 +57,33 @@ class Calls(unittest.TestCase):
             self.assertEqual([item.key for item in self.client.scan(p, scan)], want)
             self.assertEqual([item.key for item in self.client.browse(p, scan)], want)
             self.assertEqual(self.client.count(p, scan), len(want))
+
+    def test_adjoining_pages_count_as_one_range(self) -> None:
+        p = new_partition()
+        self.client.commit(Txn(p).put("a", "").put("b", "").put("c", ""))
+
+        def fill(run: catena.Run) -> None:
+            for start, end in (("b", "c"), ("", "b"), ("c", "")):
+                run.scan(Scan(start=start, end=end))
+            for i in range(999):
+                run.put(str(i), "")
+
+        self.client.update(p, fill)
+
+    def test_a_feed_catches_up_beside_quicker_writers(self) -> None:
+        p, written = new_partition(), itertools.count()
+
+        def write_two_pages() -> None:
+            for _ in range(2):
+                self.client.commit(Txn(p).put(str(next(written)), bytes(3 << 19)))
+
+        write_two_pages()
+        for batch in self.client.changes("oldest", Feed(partition=p)):
+            if batch.caught_up:
+                break
+            if batch.transactions:
+                self.assertLess(next(written), 50)
+                write_two_pages()
 
     def test_threads_update_two_partitions(self) -> None:
         p, guest = new_partition(), new_partition()
@@ -184,6 +212,8 @@ class Tls(unittest.TestCase):
             self.assertEqual(client.commit(Txn("game/1").add("gold", 1)).counters, [1])
             with self.assertRaisesRegex(catena.Invalid, "needs a certificate"):
                 client.commit(Txn("other/1").add("gold", 1))
+            with self.assertRaisesRegex(catena.Invalid, "keeps no change feed"):
+                client.changes("now", Feed(partition="game/1"))
             with self.assertRaisesRegex(catena.Unknown, "needs a certificate"):
                 client.resolve("other/1", "order")
         foreign = catena.Tls(folder / "foreign/ca.crt", own.cert_file, own.key_file)

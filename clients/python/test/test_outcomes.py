@@ -19,7 +19,9 @@ from rig import APPLIED, BREAK, LONG, SILENCE, failure, fake, in_loop, until
 
 import catena
 from catena import Conflict, Invalid, NamedId, Refused, Retryable, TooOld, Txn, Unknown, WrongCluster
+from catena._net.link import Link
 from catena._net.openings import Openings
+from catena._net.tunnel import Tunnel
 from catena.v1 import catena_pb2 as pb
 
 LOST, BUSY, FROZEN = failure("UNKNOWN", "DEADLINE"), failure("RETRYABLE", "OVERLOADED"), failure("RETRYABLE", "FROZEN")
@@ -187,6 +189,25 @@ class Outcomes(unittest.TestCase):
     async def test_a_silent_node_is_left(self) -> None:
         async with fake(SILENCE, APPLIED) as node, node.client(patience=0.1) as client:
             self.assertEqual((await client.commit(trade())).version, 7)
+
+    @in_loop
+    async def test_a_patient_call_keeps_no_other_at_a_silent_node(self) -> None:
+        async with fake(SILENCE) as node, node.client() as client:
+            contact, lost = await client._directory.connect(None), list[str]()
+            link = Link[str](contact, client._tasks, lambda *_: None, lambda: None, lambda some, _: lost.extend(some))
+            link.send([("patient", pb.Call(timeout_ms=100_000)), ("hasty", pb.Call(timeout_ms=100))])
+            await until(lambda: lost)
+            self.assertEqual((lost, link.retired), (["hasty"], True))
+
+    @in_loop
+    async def test_a_tunnel_lets_no_other_program_through(self) -> None:
+        async with fake(APPLIED) as node:
+            tunnel = Tunnel(await asyncio.open_connection(*node.address.split(":")))
+            reader, writer = await asyncio.open_connection(*(await tunnel.listen())[0].split(":"))
+            writer.write(b"CONNECT guess HTTP/1.0\r\n\r\n")
+            self.assertEqual(await reader.read(1), b"")
+            writer.close()
+            tunnel.close()
 
     @in_loop
     async def test_calls_share_a_message(self) -> None:

@@ -5,6 +5,7 @@ import { createSecureServer } from "node:http2";
 import type { AddressInfo } from "node:net";
 import { after, test } from "node:test";
 import { Client, Txn } from "../src/index.js";
+import { Dialer } from "../src/net/dialer.js";
 import { catena, Cluster, temporaryFolder, tlsFiles } from "./cluster.js";
 
 const cluster = await Cluster.start("--nodes", "3", "--tls");
@@ -22,6 +23,16 @@ test("a limited certificate reaches only its partitions", async () => {
   ]);
 });
 
+test("the final dot of a name is only for the resolver", async (t) => {
+  const dialer = new Dialer(writer);
+  t.after(() => dialer.close());
+  const place = cluster.address;
+  const session = dialer.dial({ address: place.replace("127.0.0.1", "db.test."), ip: "127.0.0.1", family: 4, place });
+  session.ref();
+  // With the dot, the node would end the handshake before it shows its certificate.
+  await assert.rejects(once(session, "connect"), { code: "ERR_TLS_CERT_ALTNAME_INVALID", host: "db.test" });
+});
+
 test("a mistake with TLS is named, and sends nothing", async (t) => {
   const foreign = temporaryFolder();
   await catena("certs", "ca", "--dir", foreign);
@@ -32,7 +43,7 @@ test("a mistake with TLS is named, and sends nothing", async (t) => {
   t.after(() => impostor.close());
   const mistakes = [
     [cluster.address, undefined, /HTTPS server/],
-    [cluster.address, { ...writer, caFile: tlsFiles(foreign, "").caFile }, /unable to verify/],
+    [cluster.address, { ...writer, caFile: tlsFiles(foreign, "").caFile }, /unable to (verify|get local issuer)/],
     [`127.0.0.1:${(impostor.address() as AddressInfo).port}`, writer, /purpose|role node/],
   ] as const;
   await Promise.all(

@@ -10,13 +10,17 @@ import (
 	"time"
 )
 
-// startPython returns the address of a relay, which makes each call of the JSON interface through the Python client.
-func startPython(t *testing.T) string {
+func needPython(t *testing.T) string {
 	python := os.Getenv("TEST_PYTHON")
 	if python == "" {
 		t.Skip("clients/python/check.sh runs this, with a Python that has the client")
 	}
-	relay := exec.Command(python, "../../../clients/python/test/relay.py", address)
+	return python
+}
+
+// startPython returns the address of a relay, which makes each call of the JSON interface through the Python client.
+func startPython(t *testing.T) string {
+	relay := exec.Command(needPython(t), "../../../clients/python/test/relay.py", address)
 	relay.Stderr = os.Stderr
 	in, inErr := relay.StdinPipe()
 	out, outErr := relay.StdoutPipe()

@@ -1,3 +1,4 @@
+using System.Formats.Asn1;
 using System.Net.Security;
 using System.Security.Authentication;
 using System.Security.Cryptography;
@@ -47,14 +48,31 @@ internal sealed class Credentials
         };
     }
 
-    private static bool CheckNode(object sender, X509Certificate? certificate, X509Chain? chain, SslPolicyErrors errors)
+    /// <summary>The framework's own reader refuses a part of the subject that has several values.</summary>
+    private static IEnumerable<string> UnitsOf(X500DistinguishedName subject)
     {
-        if (errors != SslPolicyErrors.None)
+        for (var parts = new AsnReader(subject.RawData, AsnEncodingRules.BER).ReadSequence(); parts.HasData;)
+        {
+            for (var values = parts.ReadSetOf(); values.HasData;)
+            {
+                var value = values.ReadSequence();
+                if (value.ReadObjectIdentifier() == OrganizationalUnit) yield return value.ReadCharacterString((UniversalTagNumber)value.PeekTag().TagValue);
+            }
+        }
+    }
+
+    /// <summary>The framework trusts only roots. A chain whose only fault is to lack one will do, if it passes through one of our CAs.</summary>
+    private bool ReachesAuthority(X509Chain chain) =>
+        Array.TrueForAll(chain.ChainStatus, one => one.Status is X509ChainStatusFlags.PartialChain or X509ChainStatusFlags.UntrustedRoot)
+        && chain.ChainElements.Any(element => authorities.Any(ours => ours.RawDataMemory.Span.SequenceEqual(element.Certificate.RawDataMemory.Span)));
+
+    private bool CheckNode(object sender, X509Certificate? certificate, X509Chain? chain, SslPolicyErrors errors)
+    {
+        if (errors != SslPolicyErrors.None && !(errors == SslPolicyErrors.RemoteCertificateChainErrors && ReachesAuthority(chain!)))
         {
             throw new AuthenticationException($"the server's certificate is not trusted: {errors} {string.Join(", ", chain?.ChainStatus.Select(one => one.Status) ?? [])}");
         }
-        var parts = ((X509Certificate2)certificate!).SubjectName.EnumerateRelativeDistinguishedNames();
-        return parts.Any(part => !part.HasMultipleElements && part.GetSingleElementType().Value == OrganizationalUnit && part.GetSingleElementValue() == "catena-node")
+        return UnitsOf(((X509Certificate2)certificate!).SubjectName).Contains("catena-node")
             ? true
             : throw new AuthenticationException("the server's certificate does not have the role node");
     }

@@ -42,7 +42,8 @@ internal sealed class Dialer(ClientOptions options)
         }
         return new(options.Intercept(target, handler))
         {
-            BaseAddress = new($"{(credentials is null ? "http" : "https")}://{target.Address}"),
+            // The final dot of a full name is only for the resolver.
+            BaseAddress = new($"{(credentials is null ? "http" : "https")}://{target.Address.Replace(".:", ":")}"),
             DefaultRequestVersion = HttpVersion.Version20,
             DefaultVersionPolicy = HttpVersionPolicy.RequestVersionExact,
             Timeout = System.Threading.Timeout.InfiniteTimeSpan,

@@ -97,7 +97,7 @@ internal sealed class Dispatcher(Nodes nodes, TimeSpan patience, CancellationTok
             if (await TryAsync(link, request, allowed, stop.Token) is not { } answer)
             {
                 // The call may have been too large for its time on a slow network.
-                (allowed, lastFailure) = (Clock.Min(2 * allowed, MaxPatience), link.Ending ?? lastFailure);
+                (allowed, lastFailure) = (Clock.Min(2 * allowed, MaxPatience), link.Trouble ?? lastFailure);
                 continue;
             }
             fruitless = 0;

@@ -5,7 +5,7 @@ namespace Catena.Net;
 
 /// <summary>
 /// Fetches the change feed, and goes on from the last cursor at another node after any failure that may pass.
-/// Each page is asked for when the caller wants it, so an empty one is as fresh as a read.
+/// Once it has caught up, each page is asked for when the caller wants it, so an empty one is as fresh as a read.
 /// </summary>
 internal sealed class Follower(Nodes nodes, FeedStart start, Writer filter, TimeSpan patience, CancellationToken closing) : IDisposable
 {
@@ -16,6 +16,9 @@ internal sealed class Follower(Nodes nodes, FeedStart start, Writer filter, Time
     private Contact? contact;
     private Target? last;
     private int? waitMs;
+    // A page has caught up only with its own request, so beside quick writers none would. A stream keeps its goal.
+    private bool behind;
+    private Stream? stream;
 
     public async Task<Batch> NextAsync(TimeSpan deadline, CancellationToken cancellation)
     {
@@ -42,6 +45,7 @@ internal sealed class Follower(Nodes nodes, FeedStart start, Writer filter, Time
 
     public void Dispose()
     {
+        EndStream();
         contact?.Http.Dispose();
         contact = null;
     }
@@ -64,16 +68,38 @@ internal sealed class Follower(Nodes nodes, FeedStart start, Writer filter, Time
         nodes.CheckCluster();
         using var limit = CancellationTokenSource.CreateLinkedTokenSource(stop);
         limit.CancelAfter(LongestPage + allowed);
-        using var request = new ReadOnlyMemoryContent(new Writer().Append(start.Field).Append(filter).Number(13, waitMs).Written);
-        request.Headers.ContentType = new("application/proto");
-        using var response = await contact.Http.PostAsync("/v1/changes", request, limit.Token);
-        var body = await response.Content.ReadAsByteArrayAsync(limit.Token);
-        if (!response.IsSuccessStatusCode) throw FailureOf(body);
+        var request = new Writer().Append(start.Field).Append(filter).Number(13, waitMs).Written;
+        var page = behind ? await ReadAsync(contact.Http, request, limit.Token) : await AskAsync(contact.Http, request, limit.Token);
         nodes.CheckCluster();
-        var page = new Fields(body);
         var batch = new Batch([.. page.Messages(4).Select(txn => new Transaction(txn))], page.Text(5) ?? throw new InvalidDataException("a page has no cursor"), page.Flag(6));
         start = FeedStart.Cursor(batch.Cursor);
-        if (batch.CaughtUp) waitMs = QuietWaitMs;
+        if (batch.CaughtUp)
+        {
+            waitMs = QuietWaitMs;
+            EndStream();
+        }
+        behind = waitMs is null;
         return batch;
+    }
+
+    private static async Task<Fields> AskAsync(HttpClient http, ReadOnlyMemory<byte> request, CancellationToken stop)
+    {
+        using var content = new ReadOnlyMemoryContent(request) { Headers = { ContentType = new("application/proto") } };
+        using var response = await http.PostAsync("/v1/changes", content, stop);
+        var body = await response.Content.ReadAsByteArrayAsync(stop);
+        return response.IsSuccessStatusCode ? new(body) : throw FailureOf(body);
+    }
+
+    /// <summary>If the stream has failed for good, the next request for a page tells why.</summary>
+    private async Task<Fields> ReadAsync(HttpClient http, ReadOnlyMemory<byte> request, CancellationToken stop)
+    {
+        stream ??= await Frames.OpenAsync(http, "Follow", new ByteArrayContent([.. Frames.HeadOf(request), .. request.Span]), stop);
+        return await Frames.ReadAsync(stream, stop);
+    }
+
+    private void EndStream()
+    {
+        stream?.Dispose();
+        (stream, behind) = (null, false);
     }
 }

@@ -1,11 +1,9 @@
-using System.Buffers.Binary;
 using System.Net;
-using System.Text;
 using System.Threading.Channels;
 
 namespace Catena.Net;
 
-/// <summary>One stream to one node, in the Connect protocol: each message follows a byte of flags and its length.</summary>
+/// <summary>One stream to one node.</summary>
 internal sealed class Link
 {
     private const int MaxCallsInMessage = 1000;
@@ -22,11 +20,11 @@ internal sealed class Link
     private readonly Body body = new();
 
     private readonly object gate = new();
-    // By their index in the stream. None is below the oldest.
-    private readonly Dictionary<long, Attempt> unanswered = [];
-    private long sent, oldest;
-    private int silenceMs;
-    private volatile string? ending;
+    // By their index in the stream.
+    private readonly Dictionary<long, (Attempt Attempt, long SentAtMs)> unanswered = [];
+    private long sent, nowMs, heardAtMs;
+    private volatile string? trouble;
+    private volatile bool ended;
     private volatile bool retired;
 
     private Link(Contact contact, CancellationToken closing) => (this.contact, over) = (contact, CancellationTokenSource.CreateLinkedTokenSource(closing));
@@ -38,15 +36,15 @@ internal sealed class Link
     /// <summary>It takes no more attempts, and ends once it has answered those that it has.</summary>
     public bool Retired => retired;
 
-    /// <summary>Why it has ended, if so.</summary>
-    public string? Ending => ending;
+    /// <summary>Why it has left attempts without an answer, if so.</summary>
+    public string? Trouble => trouble;
 
     /// <summary>Returns once the stream is open, so that no call is in doubt for want of a connection.</summary>
     public static async Task<Link> OpenAsync(Contact contact, CancellationToken closing)
     {
         var link = new Link(contact, closing);
         var reading = link.ReadAsync();
-        if (await Task.WhenAny(link.body.Opened, reading) == reading) throw new UnreachableException(link.ending!);
+        if (await Task.WhenAny(link.body.Opened, reading) == reading) throw new UnreachableException(link.trouble!);
         _ = link.WriteAsync();
         _ = link.WatchAsync();
         return link;
@@ -68,12 +66,10 @@ internal sealed class Link
         try
         {
             var stream = await body.Opened;
-            var head = new byte[5];
             while (await queue.Reader.WaitToReadAsync())
             {
                 if (TakeMessage() is not { IsEmpty: false } message) continue;
-                BinaryPrimitives.WriteInt32BigEndian(head.AsSpan(1), message.Length);
-                await stream.WriteAsync(head);
+                await stream.WriteAsync(Frames.HeadOf(message));
                 await stream.WriteAsync(message);
                 await stream.FlushAsync();
             }
@@ -94,9 +90,9 @@ internal sealed class Link
         {
             for (var first = sent; sent - first < MaxCallsInMessage && message.Written.Length < MessageTarget && queue.Reader.TryRead(out var attempt);)
             {
-                if (ending is null && attempt.Take() is { } call)
+                if (!ended && attempt.Take() is { } call)
                 {
-                    unanswered[sent++] = attempt;
+                    unanswered[sent++] = (attempt, nowMs);
                     message.Message(1, call);
                 }
                 else
@@ -112,25 +108,8 @@ internal sealed class Link
     {
         try
         {
-            using var request = new HttpRequestMessage(HttpMethod.Post, "/catena.v1.Catena/Stream")
-            {
-                Content = body,
-                Version = HttpVersion.Version20,
-                VersionPolicy = HttpVersionPolicy.RequestVersionExact,
-                // The node may cut any page short, since Read checks them. Unlike the field of that name, every release takes this.
-                Headers = { { "Catena-Paged", "true" } },
-            };
-            using var response = await contact.Http.SendAsync(request, HttpCompletionOption.ResponseHeadersRead, over.Token);
-            var stream = await response.EnsureSuccessStatusCode().Content.ReadAsStreamAsync(over.Token);
-            for (var head = new byte[5]; ;)
-            {
-                await stream.ReadExactlyAsync(head, over.Token);
-                var length = BinaryPrimitives.ReadUInt32BigEndian(head.AsSpan(1));
-                var message = new byte[length <= Dialer.MaxMessage ? length : throw new InvalidDataException("the node's message is too large")];
-                await stream.ReadExactlyAsync(message, over.Token);
-                if (head[0] != 0) throw new EndOfStreamException($"the node has ended the stream: {Encoding.UTF8.GetString(message)}");
-                Deliver(new Fields(message));
-            }
+            using var stream = await Frames.OpenAsync(contact.Http, "Stream", body, over.Token);
+            while (true) Deliver(await Frames.ReadAsync(stream, over.Token));
         }
         catch (Exception error)
         {
@@ -142,11 +121,11 @@ internal sealed class Link
     {
         lock (gate)
         {
-            silenceMs = 0;
+            heardAtMs = nowMs;
             foreach (var answer in answers.Messages(1))
             {
                 var index = answer.Number(1) ?? throw new InvalidDataException("an answer has no index");
-                if (unanswered.Remove(index, out var attempt)) attempt.TrySetResult(answer);
+                if (unanswered.Remove(index, out var one)) one.Attempt.TrySetResult(answer);
             }
         }
     }
@@ -154,20 +133,33 @@ internal sealed class Link
     /// <summary>A node that has lost power sends neither an answer nor a reset.</summary>
     private async Task WatchAsync()
     {
-        while (ending is null)
+        while (!ended)
         {
             await Task.Delay(TickMs);
-            if (WhyToEnd() is { } why) End(why);
+            if (Tick()) End("the client has left the node");
         }
     }
 
-    private string? WhyToEnd()
+    /// <summary>Gives up the attempts that are overdue, and returns whether the link has done its work.</summary>
+    private bool Tick()
     {
         lock (gate)
         {
-            while (oldest < sent && !unanswered.ContainsKey(oldest)) oldest++;
-            if (oldest == sent) return retired ? "the client has left the node" : null;
-            return (silenceMs += TickMs) > unanswered[oldest].TimeoutMs + GraceMs ? "the node has gone silent" : null;
+            if ((nowMs += TickMs) - heardAtMs > GraceMs)
+            {
+                // The others keep their time, since a large call on a slow network may be what these are waiting behind.
+                foreach (var (index, (attempt, sentAtMs)) in unanswered)
+                {
+                    if (nowMs - Math.Max(sentAtMs, heardAtMs) <= attempt.TimeoutMs + GraceMs) continue;
+                    trouble = $"{Target.Address}: the node has gone silent";
+                    Retire();
+                    unanswered.Remove(index);
+                    attempt.TrySetResult(null);
+                }
+                // They would wait behind a write that does not end.
+                if (retired) DropQueue();
+            }
+            return retired && unanswered.Count == 0;
         }
     }
 
@@ -175,10 +167,11 @@ internal sealed class Link
     {
         lock (gate)
         {
-            if (ending is not null) return;
-            ending = $"{Target.Address}: {why}";
+            if (ended) return;
+            ended = true;
+            trouble ??= $"{Target.Address}: {why}";
             Retire();
-            foreach (var attempt in unanswered.Values) attempt.TrySetResult(null);
+            foreach (var (attempt, _) in unanswered.Values) attempt.TrySetResult(null);
             unanswered.Clear();
         }
         DropQueue();
@@ -198,8 +191,6 @@ internal sealed class Link
     {
         private readonly TaskCompletionSource<Stream> opened = new(TaskCreationOptions.RunContinuationsAsynchronously);
         private readonly TaskCompletionSource closed = new(TaskCreationOptions.RunContinuationsAsynchronously);
-
-        public Body() => Headers.ContentType = new("application/connect+proto");
 
         public Task<Stream> Opened => opened.Task;
 

@@ -3,9 +3,10 @@
 import asyncio
 import inspect
 import os
+import sys
 import threading
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterable, Sequence
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from queue import SimpleQueue
 from typing import Self, TypeVar
 
@@ -26,17 +27,30 @@ T = TypeVar("T")
 
 # By process, since a fork does not take the loop's thread along.
 _loops: dict[int, asyncio.AbstractEventLoop] = {}
-_starting = threading.Lock()
+# Closing takes no time, unless the caller is a finalizer that has interrupted something which the loop needs.
+_CLOSING = 5
+
+
+def _loop() -> asyncio.AbstractEventLoop:
+    """It takes no lock, since a finalizer or a fork may come while that is held."""
+    if (process := os.getpid()) not in _loops:
+        loop = asyncio.new_event_loop()
+        threading.Thread(target=loop.run_forever, name="catena", daemon=True).start()
+        if _loops.setdefault(process, loop) is not loop:
+            loop.call_soon_threadsafe(loop.stop)
+    return _loops[process]
+
+
+def _can_wait() -> bool:
+    """Python stops the loop's thread when it exits, and its garbage collector may run a finalizer in that very thread."""
+    return not sys.is_finalizing() and asyncio._get_running_loop() is not _loop()
 
 
 def _start(work: Coroutine[object, None, T]) -> Future[T]:
-    if (process := os.getpid()) not in _loops:
-        with _starting:
-            if process not in _loops:
-                loop = asyncio.new_event_loop()
-                threading.Thread(target=loop.run_forever, name="catena", daemon=True).start()
-                _loops[process] = loop
-    return asyncio.run_coroutine_threadsafe(work, _loops[process])
+    if not _can_wait():
+        work.close()
+        raise RuntimeError("a finalizer cannot make a call in the client's own thread, or while Python exits")
+    return asyncio.run_coroutine_threadsafe(work, _loop())
 
 
 def _wait(work: Coroutine[object, None, T]) -> T:
@@ -176,7 +190,11 @@ class Client:
         return _iterate(self._client._follow(request, first, timeout))
 
     def close(self) -> None:
-        _wait(self._client.close())
+        if sys.is_finalizing():
+            return
+        closing = asyncio.run_coroutine_threadsafe(self._client.close(), _loop())
+        if _can_wait():
+            wait([closing], _CLOSING)
 
     def __enter__(self) -> Self:
         return self

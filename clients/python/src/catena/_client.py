@@ -13,7 +13,7 @@ from ._conditions import Condition
 from ._errors import CatenaError, invalid
 from ._ids import ExpiringId, RequestId, to_id
 from ._input import Bytes, Duration, check_name, check_type, to_list, to_seconds
-from ._net.dialer import Dialer, Tls
+from ._net.dialer import Dialer, Tls, is_forked
 from ._net.directory import Directory
 from ._net.dispatcher import MAX_PATIENCE, Dispatcher
 from ._net.follow import Follower
@@ -164,6 +164,8 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Ends the calls in progress and their connections. A feed ends after its next batch."""
+        if is_forked():
+            return
         self._begin(None)
         self._dispatcher.close()
         await self._tasks.stop()
@@ -222,10 +224,12 @@ class AsyncClient:
 
     def _begin(self, timeout: Duration | None) -> float:
         """Returns a call's time in seconds."""
+        if is_forked():
+            raise RuntimeError("no client works after a fork of a process that has made calls; fork before them, or spawn")
         loop = asyncio.get_running_loop()
         self._loop = self._loop or loop
         if loop is not self._loop:
-            raise RuntimeError("the client belongs to the event loop and the process that first used it; make one for each")
+            raise RuntimeError("the client belongs to the event loop that first used it; make one for each")
         return self._timeout if timeout is None else to_seconds("timeout", timeout)
 
     def _calls(self, timeout: Duration | None) -> Calls:

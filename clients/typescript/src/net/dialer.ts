@@ -23,6 +23,8 @@ function load({ caFile, certFile, keyFile }: TlsFiles): SecureContext {
     cert: readFileSync(certFile),
     key: readFileSync(keyFile),
     minVersion: "TLSv1.3",
+    // The CA need not be a root.
+    allowPartialTrustChain: true,
   });
 }
 
@@ -44,7 +46,8 @@ export class Dialer {
 
   dial({ address, ip, family }: Target): ClientHttp2Session {
     if (this.#closed) throw new Error("the client is closed");
-    const session = connect(`${this.#tls ? "https" : "http"}://${address}`, {
+    // The final dot of a full name is only for the resolver.
+    const session = connect(`${this.#tls ? "https" : "http"}://${address.replace(".:", ":")}`, {
       lookup: (_, { all }, found) => setImmediate(found, null, all ? [{ address: ip, family }] : ip, family),
       settings: { initialWindowSize: receiveWindow },
       maxSessionMemory: sessionMegabytes,

@@ -1,19 +1,28 @@
 """Connections to one machine: HTTP for questions about its cluster, and gRPC for calls."""
 
+import _thread
 import asyncio
 import json
+import os
 import re
 import socket
 import ssl
-from contextlib import suppress
+from collections.abc import Iterator
+from concurrent.futures import Future
+from contextlib import AsyncExitStack, contextmanager, suppress
 from dataclasses import dataclass
+from http import HTTPStatus
+from http.client import HTTPException, HTTPResponse
+from io import BytesIO
+from ipaddress import ip_address
 from os import PathLike
-from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, NamedTuple
 
 import grpc
 
 from .._errors import invalid, wrong_cluster
+from .tunnel import Connection, Tunnel
 
 _TIMEOUT = 5
 _MAX_DOCUMENT = 64 << 20
@@ -27,6 +36,10 @@ _CHANNEL_OPTIONS = (
     # A new channel must not inherit a dead connection, or its waits.
     ("grpc.use_local_subchannel_pool", 1),
 )
+_HTTP1, _HTTP2 = "http/1.1", "h2"
+
+# The process that has made a channel, if any has.
+_grpc_users: set[int] = set()
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,23 +71,82 @@ def split_address(address: str) -> tuple[str, int]:
     return parts[1] or parts[2], int(parts[3])
 
 
+def _look_up(host: str, found: Future[list[str]]) -> None:
+    try:
+        found.set_result([str(place[0]) for *_, place in socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)])
+    except Exception as error:
+        found.set_exception(error)
+
+
+async def _ips_of(host: str) -> list[str]:
+    """The loop's own look-up needs its default executor, which may be busy, and is shut down once the main thread has ended."""
+    with suppress(ValueError):
+        return [str(ip_address(host))]
+    found: Future[list[str]] = Future()
+    found.set_running_or_notify_cancel()
+    try:
+        # A `Thread` would make the loop wait for its start, during which a finalizer may be waiting for the loop.
+        _thread.start_new_thread(_look_up, (host, found))
+    except RuntimeError:
+        # Python starts no thread while it exits.
+        _look_up(host, found)
+    return await asyncio.wait_for(asyncio.wrap_future(found), _TIMEOUT)
+
+
 async def targets_of(address: str) -> list[Target]:
     host, port = split_address(address)
     try:
-        found = await asyncio.wait_for(asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM), _TIMEOUT)
+        ips = await _ips_of(host)
     except (OSError, UnicodeError) as error:
         raise ConnectionError(f"the name {host} was not found: {str(error) or 'there is no answer'}") from error
-    return list(dict.fromkeys(Target(address, host, str(place[0]), port) for *_, place in found))
+    # The final dot of a full name is only for the resolver.
+    return [Target(address, host.removesuffix("."), ip, port) for ip in dict.fromkeys(ips)]
 
 
-class _Credentials:
-    def __init__(self, files: Tls) -> None:
-        self.context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self.context.minimum_version = ssl.TLSVersion.TLSv1_3
-        pems = [Path(file).read_bytes() for file in (files.ca_file, files.key_file, files.cert_file)]
-        self.context.load_verify_locations(files.ca_file)
-        self.context.load_cert_chain(files.cert_file, files.key_file, password="")
-        self.channel = grpc.ssl_channel_credentials(*pems)
+def is_forked() -> bool:
+    """Whether this process has inherited gRPC's state. With it a child gets no answers, and takes those of its parent."""
+    return bool(_grpc_users) and os.getpid() not in _grpc_users
+
+
+def _context_of(files: Tls, protocol: str) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # The CA need not be a root.
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+    context.set_alpn_protocols([protocol])
+    context.load_verify_locations(files.ca_file)
+    context.load_cert_chain(files.cert_file, files.key_file, password="")
+    return context
+
+
+def _document_of(reply: bytes) -> dict[str, Any]:
+    source: Any = SimpleNamespace(makefile=lambda _: BytesIO(reply))
+    response = HTTPResponse(source)
+    response.begin()
+    body = response.read()
+    if response.status != HTTPStatus.OK:
+        raise ValueError(body[:500].decode(errors="replace").strip() or f"the answer has the status {response.status}")
+    if not isinstance(document := json.loads(body), dict):
+        raise ValueError("the answer is not that of a node")
+    return document
+
+
+@contextmanager
+def _failing_as(target: Target) -> Iterator[None]:
+    try:
+        yield
+    except (OSError, ValueError, HTTPException) as error:
+        raise ConnectionError(f"{target.place}: {str(error) or 'there is no answer'}") from error
+
+
+class Channel(NamedTuple):
+    calls: grpc.aio.Channel
+    tunnel: Tunnel | None
+
+    async def close(self) -> None:
+        if self.tunnel:
+            self.tunnel.close()
+        await self.calls.close()
 
 
 class Dialer:
@@ -83,7 +155,7 @@ class Dialer:
     def __init__(self, files: Tls | None) -> None:
         self._files = files
         try:
-            self._credentials = _Credentials(files) if files else None
+            self._contexts = {protocol: _context_of(files, protocol) for protocol in (_HTTP1, _HTTP2) if files}
         except (OSError, TypeError) as error:
             raise invalid(f"cannot use {files}: {error}") from error
 
@@ -99,59 +171,51 @@ class Dialer:
         """Returns the addresses of all the cluster's nodes, dead ones included."""
         return [node["address"] for node in (await self._ask(target, "/v1/map")).get("nodes") or []]
 
-    async def open(self, target: Target, ping_timeout: float | None) -> grpc.aio.Channel:
+    async def open(self, target: Target, ping_timeout: float | None) -> Channel:
         """Returns once the channel is connected, so that no call is in doubt for want of a connection."""
-        options = list(_CHANNEL_OPTIONS)
+        options: list[tuple[str, object]] = [*_CHANNEL_OPTIONS]
         if ping_timeout:
             options += [("grpc.keepalive_time_ms", 2000), ("grpc.http2.max_pings_without_data", 0)]
             options += [(name, int(1000 * ping_timeout)) for name in ("grpc.keepalive_timeout_ms", "grpc.http2.ping_timeout_ms")]
-        if credentials := self._renewed():
-            name = ("grpc.ssl_target_name_override", target.host)
-            channel = grpc.aio.secure_channel(target.place, credentials.channel, [*options, name])
-        else:
-            channel = grpc.aio.insecure_channel(target.place, options)
-        try:
-            async with asyncio.timeout(_TIMEOUT):
+        with _failing_as(target):
+            async with AsyncExitStack() as undo, asyncio.timeout(_TIMEOUT):
+                place, tunnel = target.place, None
+                if self._files:
+                    tunnel = Tunnel(await self._connect(target, _HTTP2))
+                    undo.callback(tunnel.close)
+                    place, through = await tunnel.listen()
+                    options += [*through, ("grpc.default_authority", target.address)]
+                _grpc_users.add(os.getpid())
+                channel = await undo.enter_async_context(grpc.aio.insecure_channel(place, options))
                 while (state := channel.get_state(try_to_connect=True)) != grpc.ChannelConnectivity.READY:
                     if state == grpc.ChannelConnectivity.TRANSIENT_FAILURE:
-                        raise ConnectionError(f"{target.place} takes no gRPC connection")
+                        raise ValueError("it takes no gRPC connection")
                     await channel.wait_for_state_change(state)
-        except BaseException as error:
-            await channel.close()
-            if isinstance(error, TimeoutError):
-                raise ConnectionError(f"{target.place}: there is no answer") from error
-            raise
-        return channel
+                undo.pop_all()
+        return Channel(channel, tunnel)
 
-    def _renewed(self) -> _Credentials | None:
+    async def _connect(self, target: Target, protocol: str) -> Connection:
+        if not self._files:
+            return await asyncio.open_connection(target.ip, target.port)
         # While the files are being replaced, the last good ones serve.
         with suppress(OSError):
-            self._credentials = _Credentials(self._files) if self._files else None
-        return self._credentials
+            self._contexts[protocol] = _context_of(self._files, protocol)
+        reader, writer = await asyncio.open_connection(
+            target.ip, target.port, ssl=self._contexts[protocol], server_hostname=target.host
+        )
+        if not any(("organizationalUnitName", "catena-node") in part for part in writer.get_extra_info("peercert")["subject"]):
+            writer.transport.abort()
+            raise ValueError("the server's certificate does not have the role node")
+        return reader, writer
 
     async def _ask(self, target: Target, path: str) -> dict[str, Any]:
-        try:
-            head, _, body = (await asyncio.wait_for(self._get(target, path), _TIMEOUT)).partition(b"\r\n\r\n")
-            if head.split()[1:2] != [b"200"]:
-                raise ValueError(body[:500].decode(errors="replace").strip() or "there is no answer of a node")
-            if not isinstance(document := json.loads(body), dict):
-                raise ValueError("the answer is not that of a node")
-            return document
-        except (OSError, ValueError) as error:
-            raise ConnectionError(f"{target.place}: {str(error) or 'there is no answer'}") from error
+        with _failing_as(target):
+            return _document_of(await asyncio.wait_for(self._get(target, path), _TIMEOUT))
 
     async def _get(self, target: Target, path: str) -> bytes:
-        tls = self._renewed()
-        reader, writer = await asyncio.open_connection(
-            target.ip, target.port, ssl=tls.context if tls else None, server_hostname=target.host if tls else None
-        )
+        reader, writer = await self._connect(target, _HTTP1)
         try:
-            if tls and not any(
-                ("organizationalUnitName", "catena-node") in n for n in writer.get_extra_info("peercert")["subject"]
-            ):
-                raise ValueError("the server's certificate does not have the role node")
-            # In HTTP/1.0 a reply has no chunks, and ends with its connection.
-            writer.write(f"GET {path} HTTP/1.0\r\nHost: {target.address}\r\n\r\n".encode())
+            writer.write(f"GET {path} HTTP/1.1\r\nHost: {target.address}\r\nConnection: close\r\n\r\n".encode())
             reply = bytearray()
             while len(reply) < _MAX_DOCUMENT and (part := await reader.read(1 << 20)):
                 reply += part

@@ -9,10 +9,8 @@ from contextlib import suppress
 from itertools import zip_longest
 from typing import NamedTuple, TypeVar
 
-import grpc
-
 from .._errors import WrongCluster, wrong_cluster
-from .dialer import Dialer, Target, split_address, targets_of
+from .dialer import Channel, Dialer, Target, split_address, targets_of
 from .survey import Survey, Unreachable
 from .tasks import Tasks
 
@@ -30,7 +28,7 @@ class Contact(NamedTuple):
     """A connection to a node that has just named the client's cluster."""
 
     target: Target
-    channel: grpc.aio.Channel
+    channel: Channel
     metadata: tuple[tuple[str, str], ...]
     """It makes a node of any other cluster turn a call away."""
 

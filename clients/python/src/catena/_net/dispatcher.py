@@ -71,7 +71,7 @@ class Dispatcher:
         self._link: Link[_Call] | None = None
         self._connecting = False
         # Why there is no link, and how many connections were tried since the last answer.
-        self._trouble: ConnectionError | None = None
+        self._trouble: Exception | None = None
         self._fruitless = 0
         self._flush_due = False
 
@@ -163,7 +163,7 @@ class Dispatcher:
             contact = await self._directory.connect(self._link.contact if self._link else None)
             self._link = Link(contact, self._tasks, self._answered, self._flush_soon, self._recall)
             self._trouble = None
-        except ConnectionError as error:
+        except Exception as error:
             self._trouble = error
             if isinstance(error, Unreachable) and error.hopeless:
                 for call in self._queue:

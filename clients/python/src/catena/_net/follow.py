@@ -1,4 +1,4 @@
-"""Fetches the change feed. Each page is asked for when the caller wants it, so an empty one is as fresh as a read."""
+"""Fetches the change feed. Once it has caught up, each page is asked for when it is wanted, so an empty one is fresh."""
 
 import asyncio
 import time
@@ -21,6 +21,7 @@ _LONGEST_PAGE = 13
 # No node would take a request that has got one of these.
 _HOPELESS = (grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNIMPLEMENTED)
 _DETAILS_OF_STATUS = 3
+_CODING = (pb.ChangesRequest.SerializeToString, pb.ChangesResponse.FromString)
 
 
 def _failure_of(error: grpc.aio.AioRpcError) -> CatenaError:
@@ -40,6 +41,9 @@ class Follower:
         self._directory, self._request, self._patience = directory, request, patience
         self._contact: Contact | None = None
         self._last: Contact | None = None
+        # A page has caught up only with its own request, so beside quick writers none would. A stream keeps its goal.
+        self._behind = False
+        self._stream: grpc.aio.UnaryStreamCall | None = None
         request.wait_ms = 0
 
     async def next_page(self, timeout: float) -> pb.ChangesResponse:
@@ -58,6 +62,7 @@ class Follower:
             failures += 1
 
     async def aclose(self) -> None:
+        self._end_stream()
         if self._contact:
             self._last, self._contact = self._contact, None
             await self._last.channel.close()
@@ -66,19 +71,42 @@ class Follower:
         contact = self._contact = self._contact or await self._directory.connect(self._last, ping_timeout=patience)
         self._directory.refresh(contact)
         self._check_cluster()
-        changes = contact.channel.unary_unary(
-            "/catena.v1.Catena/Changes", pb.ChangesRequest.SerializeToString, pb.ChangesResponse.FromString
-        )
-        try:
-            timeout = _LONGEST_PAGE + patience
-            page: pb.ChangesResponse = await changes(self._request, metadata=contact.metadata, timeout=timeout)
-        except grpc.aio.AioRpcError as error:
-            raise _failure_of(error) from None
+        page = await (self._read if self._behind else self._ask)(contact, _LONGEST_PAGE + patience)
         self._check_cluster()
         self._request.cursor = page.cursor
         if page.caught_up:
             self._request.wait_ms = _WAIT_MS
+            self._end_stream()
+        self._behind = not self._request.wait_ms
         return page
+
+    async def _ask(self, contact: Contact, timeout: float) -> pb.ChangesResponse:
+        changes = contact.channel.calls.unary_unary("/catena.v1.Catena/Changes", *_CODING)
+        try:
+            page: pb.ChangesResponse = await changes(self._request, metadata=contact.metadata, timeout=timeout)
+        except grpc.aio.AioRpcError as error:
+            raise _failure_of(error) from None
+        return page
+
+    async def _read(self, contact: Contact, timeout: float) -> pb.ChangesResponse:
+        """If the stream has failed for good, the next request for a page tells why."""
+        if self._stream is None:
+            follow = contact.channel.calls.unary_stream("/catena.v1.Catena/Follow", *_CODING)
+            self._stream = follow(copy(self._request), metadata=contact.metadata)
+        try:
+            page = await asyncio.wait_for(self._stream.read(), timeout)
+        except grpc.aio.AioRpcError as error:
+            raise ConnectionError(error.details()) from None
+        except TimeoutError:
+            page = None
+        if not isinstance(page, pb.ChangesResponse):
+            raise ConnectionError("the node has stopped sending the feed")
+        return page
+
+    def _end_stream(self) -> None:
+        if self._stream is not None:
+            self._stream.cancel()
+        self._stream, self._behind = None, False
 
     def _check_cluster(self) -> None:
         if self._directory.dispute:

@@ -22,7 +22,7 @@ _PAGED = ("catena-paged", "true")
 
 
 class Link(Generic[T]):
-    """It tells of each answer, of each change of `has_room`, and at its end of the attempts that will get no answer."""
+    """It tells of each answer, of each change of `has_room`, and of the attempts whose answers it no longer waits for."""
 
     def __init__(
         self,
@@ -30,20 +30,21 @@ class Link(Generic[T]):
         tasks: Tasks,
         answered: Callable[[T, pb.Answer], None],
         changed: Callable[[], None],
-        ended: Callable[[list[T], str], None],
+        lost: Callable[[list[T], str], None],
     ) -> None:
         self.contact = contact
         self.opened_at = time.monotonic()
         # It takes no more calls, and ends once it has answered those that it has.
         self.retired = False
-        self._tasks, self._answered, self._changed, self._ended = tasks, answered, changed, ended
-        # By their index in the stream, the oldest first, each with the milliseconds for which the node tries it.
-        self._unanswered: dict[int, tuple[T, int]] = {}
+        self._tasks, self._answered, self._changed, self._lost = tasks, answered, changed, lost
+        # By their index in the stream, each with when it was sent and for how long the node tries it.
+        self._unanswered: dict[int, tuple[T, float, float]] = {}
         self._sent = 0
-        self._silence = 0.0
+        # These are in seconds of ticks.
+        self._now = self._heard_at = 0.0
         self._writing = False
         self._over = False
-        method = contact.channel.stream_stream("/catena.v1.Catena/Stream", response_deserializer=pb.Answers.FromString)
+        method = contact.channel.calls.stream_stream("/catena.v1.Catena/Stream", response_deserializer=pb.Answers.FromString)
         self._stream = method(metadata=(*contact.metadata, _PAGED))
         tasks.start(self._read())
         tasks.start(self._watch())
@@ -54,7 +55,7 @@ class Link(Generic[T]):
 
     def send(self, attempts: list[tuple[T, pb.Call]]) -> None:
         for owner, call in attempts:
-            self._unanswered[self._sent] = owner, call.timeout_ms
+            self._unanswered[self._sent] = owner, self._now, call.timeout_ms / 1000
             self._sent += 1
         self._writing = True
         self._tasks.start(self._write(pb.Calls(calls=[call for _, call in attempts]).SerializeToString()))
@@ -77,7 +78,7 @@ class Link(Generic[T]):
         why = "the stream has ended"
         try:
             while (message := await self._stream.read()) is not grpc.aio.EOF and not self._over:
-                self._silence = 0
+                self._heard_at = self._now
                 for answer in message.answers:
                     if attempt := self._unanswered.pop(answer.index, None):
                         self._answered(attempt[0], answer)
@@ -91,18 +92,24 @@ class Link(Generic[T]):
         """A node that has lost power sends neither an answer nor a reset."""
         while not self._over:
             await asyncio.sleep(_TICK)
-            if oldest := next(iter(self._unanswered.values()), None):
-                self._silence += _TICK
-                if self._silence > oldest[1] / 1000 + _GRACE:
-                    self._end("the node has gone silent")
-            elif self.retired:
+            self._now += _TICK
+            if self._now - self._heard_at > _GRACE and (overdue := self._overdue()):
+                # The others keep their time, since a large call on a slow network may be what these are waiting behind.
+                self.retired = True
+                self._give_up(overdue, "the node has gone silent")
+            if self.retired and not self._unanswered:
                 self._end("the client has left the node")
+
+    def _overdue(self) -> list[int]:
+        due = self._now - _GRACE
+        return [index for index, (_, sent_at, time) in self._unanswered.items() if max(sent_at, self._heard_at) + time < due]
 
     def _end(self, why: str) -> None:
         if self._over:
             return
         self._over = self.retired = True
         self._stream.cancel()
-        lost = [owner for owner, _ in self._unanswered.values()]
-        self._unanswered.clear()
-        self._ended(lost, f"{self.contact.target.address}: {why}")
+        self._give_up(list(self._unanswered), why)
+
+    def _give_up(self, indexes: list[int], why: str) -> None:
+        self._lost([self._unanswered.pop(index)[0] for index in indexes], f"{self.contact.target.address}: {why}")

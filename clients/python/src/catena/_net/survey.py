@@ -21,7 +21,7 @@ class Unreachable(ConnectionError):
         strangers = [failure for failure in self.failures if isinstance(failure, WrongCluster)]
         # Whether some address belongs to another cluster, and whether all do.
         self.stranger = strangers[0] if strangers else None
-        self.hopeless = len(strangers) == len(self.failures)
+        self.hopeless = 0 < len(strangers) == len(self.failures)
 
 
 class Survey:
@@ -36,7 +36,7 @@ class Survey:
     async def identify(self) -> str:
         asked: dict[str, list[Target]] = {}
         heard: dict[Target, str] = {}
-        failures: list[Exception] = []
+        failures: list[BaseException] = []
         news = asyncio.Event()
 
         async def ask(target: Target) -> None:
@@ -48,17 +48,15 @@ class Survey:
                 failures.append(error)
 
         async def ask_all(address: str) -> None:
-            try:
-                asked[address] = await targets_of(address)
-                await asyncio.gather(*map(ask, asked[address]))
-            except ConnectionError as error:
-                failures.append(error)
+            asked[address] = await targets_of(address)
+            await asyncio.gather(*map(ask, asked[address]))
 
         async def ask_everyone() -> None:
-            await asyncio.gather(*map(ask_all, self._addresses))
-            news.set()
+            endings = await asyncio.gather(*map(ask_all, self._addresses), return_exceptions=True)
+            failures.extend(ending for ending in endings if ending)
 
         everyone = self._tasks.start(ask_everyone())
+        everyone.add_done_callback(lambda _: news.set())
         await news.wait()
         if not heard:
             raise Unreachable(failures)

@@ -1,0 +1,55 @@
+"""Carries a gRPC channel over a TLS connection that Python has made.
+
+gRPC's own TLS does not show the server's certificate, so it cannot check the role. Nor does it trust a CA that is no root.
+"""
+
+import asyncio
+import secrets
+from contextlib import suppress
+
+Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
+
+async def _copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
+    with suppress(OSError):
+        while data := await source.read(1 << 20):
+            sink.write(data)
+            await sink.drain()
+    sink.close()
+
+
+class Tunnel:
+    """A port on the loopback. Only one caller gets through, and it must know the secret, since it acts with our certificate.
+
+    The port stays ours until `close`, so a channel that connects again reaches no other program.
+    """
+
+    def __init__(self, node: Connection) -> None:
+        self._node: Connection | None = node
+        self._writers = {node[1]}
+        self._secret = secrets.token_hex()
+        self._server: asyncio.Server | None = None
+
+    async def listen(self) -> tuple[str, list[tuple[str, str]]]:
+        """Returns the address and the options of the channel."""
+        self._server = await asyncio.start_server(self._serve, "127.0.0.1", 0)
+        port = self._server.sockets[0].getsockname()[1]
+        return f"127.0.0.1:{port}", [("grpc.http_connect_server", self._secret), ("grpc.http2_scheme", "https")]
+
+    def close(self) -> None:
+        if self._server:
+            self._server.close()
+        for writer in self._writers:
+            writer.transport.abort()
+
+    async def _serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._writers.add(writer)
+        # Python would log a cancellation, which comes when the loop ends before the client is closed.
+        with suppress(OSError, EOFError, asyncio.LimitOverrunError, asyncio.CancelledError):
+            head, wanted = await reader.readuntil(b"\r\n\r\n"), f"CONNECT {self._secret} ".encode()
+            if secrets.compare_digest(head[: len(wanted)], wanted) and (node := self._node):
+                self._node = None
+                writer.write(b"HTTP/1.0 200 OK\r\n\r\n")
+                await asyncio.gather(_copy(reader, node[1]), _copy(node[0], writer))
+        self._writers.remove(writer)
+        writer.close()
