@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
@@ -27,11 +26,7 @@ import (
 	"example.com/catena/internal/cli/launch"
 )
 
-func serve(t *testing.T, h http.HandlerFunc) (address string) {
-	server := httptest.NewServer(h)
-	t.Cleanup(server.Close)
-	return server.Listener.Addr().String()
-}
+func serve(t *testing.T, h http.HandlerFunc) (address string) { return testport.Serve(t, h) }
 
 // slowSeed leads to a node, a little later than the rival answers.
 func slowSeed(t *testing.T, node, rival string) string {

@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"example.com/catena/internal/base/net/seeds"
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/check/testport"
 )
 
 func TestTheStatusOfALargeSoundClusterNamesClosedPartitionsAndOldHolds(t *testing.T) {
@@ -28,11 +28,10 @@ func TestTheStatusOfALargeSoundClusterNamesClosedPartitionsAndOldHolds(t *testin
 	mux.HandleFunc(admin.OverviewPath, func(w http.ResponseWriter, _ *http.Request) {
 		transport.WriteJSON(w, &admin.Overview{Status: status, Activity: map[cluster.NodeName]*admin.Activity{"n0": head}})
 	})
-	server := httptest.NewServer(new(transport.Network).Server(mux).Handler)
-	defer server.Close()
+	address := testport.Serve(t, mux)
 
 	var out strings.Builder
-	command := &statusCommand{clusterFlags: clusterFlags{Cluster: server.Listener.Addr().String(), ClusterID: "c", Timeout: time.Minute}}
+	command := &statusCommand{clusterFlags: clusterFlags{Cluster: address, ClusterID: "c", Timeout: time.Minute}}
 	if err := command.Run(t.Context(), &Console{Out: &out}); err != nil {
 		t.Fatal(err)
 	}

@@ -70,8 +70,7 @@ func TestVerifyWaitsForAHeadThatHasFailedOnlyOnce(t *testing.T) {
 			}
 			transport.WriteJSON(w, verify.Result{Equal: true})
 		})
-		server := httptest.NewUnstartedServer(mux)
-		defer server.Close()
+		server := testport.Server(t, mux)
 		address := server.Listener.Addr().String()
 		servers, nodes = append(servers, server), append(nodes, admin.Node{Name: cluster.NodeName(address), Address: address, State: cluster.NodeUp})
 	}
@@ -88,7 +87,7 @@ func TestVerifyWaitsForAHeadThatHasFailedOnlyOnce(t *testing.T) {
 func TestVerifySaysWhyAComparisonWasRepeated(t *testing.T) {
 	const reason = `shard 0 on node "db2": the chain changed during the comparison`
 	var asked atomic.Int64
-	head := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	head := testport.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.URL.Path != verify.Path:
 			http.NotFound(w, r)
@@ -98,8 +97,7 @@ func TestVerifySaysWhyAComparisonWasRepeated(t *testing.T) {
 			transport.WriteJSON(w, verify.Result{Equal: true})
 		}
 	}))
-	defer head.Close()
-	address := head.Listener.Addr().String()
+	address := head
 	status := &admin.Status{Nodes: []admin.Node{{Name: "db1", Address: address}}, Shards: []admin.Shard{{Members: []admin.Member{{Node: "db1"}}}}}
 	var newest sharedStatus
 	newest.Store(status)
@@ -107,7 +105,7 @@ func TestVerifySaysWhyAComparisonWasRepeated(t *testing.T) {
 
 	for _, want := range []bool{true, false} {
 		newest.operator = admin.NewClient(&c.Network, []string{address})
-		v := c.compare(t.Context(), head.Client(), &newest, 0)
+		v := c.compare(t.Context(), new(transport.Network).HTTPClient(), &newest, 0)
 		if text := v.String(); !v.Equal || strings.Contains(text, reason) != want {
 			t.Errorf("after %d requests, verify printed %q", asked.Load(), text)
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"example.com/catena/internal/backup/restore"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/check/testcluster"
+	"example.com/catena/internal/check/testport"
 	"example.com/catena/internal/cli"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/storage/store/record"
@@ -35,7 +35,7 @@ type heldRestore struct {
 func (s *site) restoreUpTo(chosen func(*record.LockStep) bool, args ...string) *heldRestore {
 	s.t.Helper()
 	node, held, passes, answered := s.Nodes()[0].Address, make(chan struct{}), make(chan struct{}), make(chan struct{})
-	front, proxy := httptest.NewUnstartedServer(nil), httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node})
+	front, proxy := testport.Server(s.t, nil), httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node})
 	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusServiceUnavailable) }
 	// A command that knew a member's address could get the node's own from there, and go round the proxy.
 	hidden := []string{node, front.Listener.Addr().String()}

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
@@ -10,6 +9,7 @@ import (
 
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/check/testport"
 	"example.com/catena/internal/membership/feed"
 )
 
@@ -22,12 +22,10 @@ type peer struct {
 
 func newPeer(t *testing.T, name cluster.NodeName, b cluster.Binding) *peer {
 	network, mux := new(transport.Network), http.NewServeMux()
-	service, server := httptest.NewServer(http.NotFoundHandler()), httptest.NewServer(network.Server(mux).Handler)
-	t.Cleanup(service.Close)
-	t.Cleanup(server.Close)
-	p := &peer{node: cluster.Node{Name: name, Address: server.Listener.Addr().String(), State: cluster.NodeDown}, epochs: make(chan cluster.Epoch, 16)}
+	service, address := testport.Serve(t, http.NotFoundHandler()), testport.Serve(t, mux)
+	p := &peer{node: cluster.Node{Name: name, Address: address, State: cluster.NodeDown}, epochs: make(chan cluster.Epoch, 16)}
 	p.Agent = New(Options{
-		Network: network, Addresses: []string{service.Listener.Addr().String()}, Registration: cluster.Registration{Peer: cluster.Peer{Node: name}},
+		Network: network, Addresses: []string{service}, Registration: cluster.Registration{Peer: cluster.Peer{Node: name}},
 		Binding: b, Bind: func(cluster.Binding) error { return nil },
 		Health: func() cluster.Health { return cluster.Health{} },
 		OnMap: func(_ *View, changed []*cluster.Config) {
@@ -88,11 +86,10 @@ func TestANodeWithoutALeaderTakesANewerEpochFromAPeer(t *testing.T) {
 func TestANodeThatMissedTheReplacementOfAllMembersLearnsOfThemFromAPeer(t *testing.T) {
 	dialled := make(chan struct{})
 	notify := sync.OnceFunc(func() { close(dialled) })
-	member := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { notify() }))
-	t.Cleanup(member.Close)
+	member := testport.Serve(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { notify() }))
 	b := cluster.Binding{Cluster: "c", Settings: cluster.Settings{Shards: 1}}
 	away, informed := newPeer(t, "away", b), newPeer(t, "informed", b)
-	informed.rosters.own = feed.Roster{Version: 4, Members: []string{member.Listener.Addr().String()}}
+	informed.rosters.own = feed.Roster{Version: 4, Members: []string{member}}
 	for _, p := range []*peer{away, informed} {
 		p.have(t, 1, away.node, informed.node)
 	}

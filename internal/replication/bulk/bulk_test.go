@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"runtime"
 	"slices"
 	"strings"
@@ -21,6 +20,7 @@ import (
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/sleep"
+	"example.com/catena/internal/check/testport"
 	"example.com/catena/internal/storage/store"
 )
 
@@ -57,10 +57,9 @@ func clientOf(t *testing.T, handler http.Handler) *Client {
 }
 
 func clientOver(t *testing.T, handler http.Handler, link func(net.Listener) net.Listener) *Client {
-	server := httptest.NewUnstartedServer(new(transport.Network).Server(handler).Handler)
+	server := testport.Server(t, handler)
 	server.Listener = link(server.Listener)
 	server.Start()
-	t.Cleanup(server.Close)
 	m := &cluster.Map{Nodes: map[cluster.NodeName]cluster.Node{source.Node: {Address: server.Listener.Addr().String()}}}
 	return NewClient("self", nil, new(transport.Network), func() *cluster.Map { return m }, func() release.Levels { return release.Levels{} })
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"testing"
 	"time"
@@ -13,17 +12,17 @@ import (
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/check/testport"
 	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/storage/store"
 )
 
 // dial opens a real connection to the node.
 func (n *testNode) dial() (net.Conn, *transport.FrameReader) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	address := testport.Serve(n.rig, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		n.Front.ServeClient(w, r, front.Maps{NodesSince: func() uint64 { return 0 }})
 	}))
-	n.rig.Cleanup(server.Close)
-	conn, err := new(transport.Network).Dial(context.Background(), server.Listener.Addr().String(), wire.ClientPath, nil)
+	conn, err := new(transport.Network).Dial(context.Background(), address, wire.ClientPath, nil)
 	n.rig.must(err)
 	n.rig.Cleanup(func() { _ = conn.Close() })
 	n.rig.must(conn.SetDeadline(time.Now().Add(patience)))

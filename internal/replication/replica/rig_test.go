@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -26,6 +25,7 @@ import (
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/check/testport"
 	"example.com/catena/internal/replication/bulk"
 	"example.com/catena/internal/replication/front"
 	"example.com/catena/internal/replication/wal"
@@ -153,7 +153,8 @@ func (r *rig) tryStart(name cluster.NodeName) (*testNode, error) {
 	// Others find this node's log empty, and so copy a snapshot.
 	mux := http.NewServeMux()
 	bulk.NewServer(func(cluster.ShardID, cluster.Span) ([]cluster.Entry, error) { return nil, nil }, n.Store, n.Space.Disk, memory, 1<<30).Routes(mux)
-	server := httptest.NewServer(new(transport.Network).Server(mux).Handler)
+	server := testport.Server(r, mux)
+	server.Start()
 	n.address = server.Listener.Addr().String()
 	n.stop = sync.OnceFunc(func() {
 		cancel(nil)

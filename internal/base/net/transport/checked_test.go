@@ -196,39 +196,80 @@ func TestAFlippedBitAnywhereEndsTheConnection(t *testing.T) {
 	}
 }
 
-func TestABurstInAnOfferDoesNotTurnChecksOff(t *testing.T) {
-	var n Network
-	l, err := n.Listen("127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+// garbler harms a connection's offer, and hands it over in two pieces.
+type garbler struct {
+	net.Conn
+	harm func(offer []byte)
+	rest []byte
+	cut  int
+}
+
+func (g *garbler) Read(p []byte) (int, error) {
+	if g.harm != nil {
+		g.rest = make([]byte, len(clientOffer))
+		if _, err := io.ReadFull(g.Conn, g.rest); err != nil {
+			return 0, err
+		}
+		g.harm(g.rest)
+		p, g.harm = p[:g.cut], nil
+	} else if len(g.rest) == 0 {
+		return g.Conn.Read(p)
 	}
-	server := n.Server(echo(func(string) {}))
-	defer server.Close()
-	go func() { _ = server.Serve(l) }()
-	const burst = 40
-	for at := 0; at+burst <= len(clientOffer); at++ {
-		conn, err := net.Dial("tcp", l.Addr().String())
-		if err != nil {
-			t.Fatal(err)
+	n := copy(p, g.rest)
+	g.rest = g.rest[n:]
+	return n, nil
+}
+
+type garblingListener struct {
+	net.Listener
+	garbler
+}
+
+func (l garblingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if c, ok := conn.(*served); ok {
+		l.Conn = c.Conn
+		c.Conn = &l.garbler
+	}
+	return conn, err
+}
+
+func TestNoDamageToAnOfferTurnsChecksOff(t *testing.T) {
+	for _, burst := range []int{5, 40, 60} {
+		for _, filler := range []byte{0, 'x'} {
+			for _, cut := range []int{60, len(clientOffer)} {
+				// The offer's last line stays, since a server waits for that of a plain request.
+				for at := 0; at+burst <= len(clientOffer)-len("\r\n\r\n"); at += 3 {
+					var n Network
+					l, err := n.Listen("127.0.0.1:0")
+					if err != nil {
+						t.Fatal(err)
+					}
+					harm := func(offer []byte) { copy(offer[at:], strings.Repeat(string(filler), burst)) }
+					server := n.Server(echo(func(string) {}))
+					go func() { _ = server.Serve(garblingListener{l, garbler{harm: harm, cut: cut}}) }()
+					for way, call := range waysToCall {
+						if _, err := call(t, l.Addr().String()); err == nil || StatusOf(err) != 0 {
+							t.Fatalf("a %s went on after %d bytes from %d were %q, in a piece of %d: %v", way, burst, at, filler, cut, err)
+						}
+					}
+					_ = server.Close()
+				}
+			}
 		}
-		_, _ = io.WriteString(conn, clientOffer[:at]+strings.Repeat("\x00", burst)+clientOffer[at+burst:])
-		_ = conn.(*net.TCPConn).CloseWrite()
-		if answer, _ := io.ReadAll(conn); len(answer) > 0 {
-			t.Errorf("an offer that is garbled from byte %d gets the answer %q", at, answer)
-		}
-		_ = conn.Close()
 	}
 }
 
-func TestAServerThatDeclinesChecksIsStillReached(t *testing.T) {
-	plain, closing := httptest.NewUnstartedServer(echo(func(string) {})), httptest.NewUnstartedServer(echo(func(string) {}))
+func TestAServerThatDeclinesChecksIsNotCalled(t *testing.T) {
+	handler := echo(func(got string) { t.Errorf("the server got %q unchecked", got) })
+	plain, closing := httptest.NewUnstartedServer(handler), httptest.NewUnstartedServer(handler)
 	closing.Config.SetKeepAlivesEnabled(false)
 	for _, server := range []*httptest.Server{plain, closing} {
 		server.Start()
 		defer server.Close()
 		for way, call := range waysToCall {
-			if got, err := call(t, server.Listener.Addr().String()); err != nil || string(got) != savedGame {
-				t.Errorf("%s: %q, %v", way, got, err)
+			if _, err := call(t, server.Listener.Addr().String()); !errors.Is(err, errNoConsent) {
+				t.Errorf("%s: %v", way, err)
 			}
 		}
 	}

@@ -3,7 +3,6 @@ package transport
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -77,13 +76,11 @@ func (n *Network) dial(ctx context.Context, address string, asServer bool) (net.
 		return secured, nil
 	}
 	checked, err := offerChecks(ctx, conn, asServer)
-	if err == nil {
-		return checked, nil
+	if err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("greet %s: %w", address, err)
 	}
-	if _ = conn.Close(); errors.Is(err, errDeclinedAndClosed) {
-		return openSocket(ctx, address, way)
-	}
-	return nil, fmt.Errorf("greet %s: %w", address, err)
+	return checked, nil
 }
 
 func openSocket(ctx context.Context, address, way string) (net.Conn, error) {

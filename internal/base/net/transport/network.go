@@ -126,6 +126,8 @@ func (n *Network) Server(h http.Handler) *http.Server {
 			MaxReceiveBufferPerStream: StreamWindow, MaxReceiveBufferPerConnection: (maxStreams + 1) * StreamWindow,
 		},
 		ConnState: noteState, ConnContext: noteSocket, Protocols: new(http.Protocols), ErrorLog: log.New(serverLog{}, "", 0),
+		// So an offer of checksums learns that the port needs TLS.
+		DisableGeneralOptionsHandler: n.Secure(),
 	}
 	s.Protocols.SetHTTP1(true)
 	// The listener does TLS itself, so the server knows HTTP/2 by its preface there too.

@@ -7,12 +7,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 )
 
-// A caller without TLS begins by offering checked records. The offer is a request that HTTP servers answer by themselves,
-// without a handler, so one that knows nothing of records says so, and the connection goes on in plain HTTP.
+// A caller without TLS begins by offering checked records, and goes on only if the server consents. So no damage can turn the checks off.
 //
-// Damage cannot pass for that. The consent is nothing like HTTP, and a server takes what is nearly an offer for a damaged one.
+// The server's port also takes plain HTTP, which is why the offer has the form of a request. What is nearly an offer counts as a damaged one.
 const (
 	offerStart  = "OPTIONS * HTTP/1.1\r\nHost: catena\r\nCatena-Records: checked by CRC-32C\r\nUser-Agent: "
 	clientOffer = offerStart + "catena/client\r\n\r\n"
@@ -22,8 +22,8 @@ const (
 	nearly = 4
 )
 
-// errDeclinedAndClosed is what a proxy may do with an offer.
-var errDeclinedAndClosed = errors.New("the server declined checksums, and closed the connection")
+var errNoConsent = errors.New("it did not agree to checksums: it may need TLS, be no Catena server, be one from before 0.8.0 or be a proxy " +
+	"that reads HTTP, or the network has damaged the connection's first bytes")
 
 // differences counts the bytes of got that are not those at the start of want.
 func differences(got []byte, want string) (n int) {
@@ -35,50 +35,42 @@ func differences(got []byte, want string) (n int) {
 	return n
 }
 
-// offerChecks returns conn itself if the server declines.
 func offerChecks(ctx context.Context, conn net.Conn, asServer bool) (net.Conn, error) {
 	offer := clientOffer
 	if asServer {
 		offer = serverOffer
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	agreed, err := exchangeOffer(conn, offer)
-	switch {
+	switch err := exchangeOffer(conn, offer); {
 	case !stop():
 		return nil, ctx.Err()
 	case err != nil:
 		return nil, err
-	case agreed:
-		return newCheckedConn(conn), nil
 	}
-	return conn, nil
+	return newCheckedConn(conn), nil
 }
 
-func exchangeOffer(conn net.Conn, offer string) (agreed bool, _ error) {
+func exchangeOffer(conn net.Conn, offer string) error {
 	if _, err := io.WriteString(conn, offer); err != nil {
-		return false, err
+		return err
 	}
 	// No server says more until it is asked again, so the reader takes no byte that is another's.
 	answer := bufio.NewReaderSize(io.LimitReader(conn, maxHeaders), len(consent))
 	start, err := answer.Peek(len(consent))
 	switch wrong := differences(start, consent); {
-	case err != nil:
-		return false, err
-	case wrong == 0:
-		return true, nil
+	case err != nil || wrong == 0:
+		return err
 	case wrong <= nearly:
-		return false, reportDamage(conn)
+		return reportDamage(conn)
 	}
-	resp, err := http.ReadResponse(answer, nil)
-	if err != nil {
-		return false, err
+	if resp, err := http.ReadResponse(answer, nil); err == nil {
+		defer resp.Body.Close()
+		// Any other answer may be that to a damaged offer, and so is not final.
+		if err := ResponseError(resp); strings.HasPrefix(err.Error(), usesTLS) {
+			return err
+		}
 	}
-	defer resp.Body.Close()
-	if resp.Close {
-		return false, errDeclinedAndClosed
-	}
-	_, err = io.Copy(io.Discard, resp.Body)
-	return false, err
+	return errNoConsent
 }
 
 // hearOffer reads from a caller without TLS until it is clear whether that begins with an offer.

@@ -23,7 +23,13 @@ func peerRoutes(calls *atomic.Int32) http.Handler {
 
 func TestAServerRefusesPeersOfOtherProtocolsAndNamesBothReleases(t *testing.T) {
 	var calls atomic.Int32
-	server := httptest.NewServer(new(Network).Server(peerRoutes(&calls)).Handler)
+	var n Network
+	l, err := n.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := &httptest.Server{Listener: l, Config: n.Server(peerRoutes(&calls))}
+	server.Start()
 	defer server.Close()
 	own := describeRelease(release.Name(), release.Protocol)
 	for path, want := range map[string]string{

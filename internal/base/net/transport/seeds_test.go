@@ -23,7 +23,7 @@ func nameFor(t *testing.T, servers []string) string {
 	var listeners []net.Listener
 	for i := range servers {
 		ips = append(ips, fmt.Sprint("127.0.7.", i+1))
-		listener, err := net.Listen("tcp", ips[i]+":"+port)
+		listener, err := new(transport.Network).Listen(ips[i] + ":" + port)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -41,7 +41,7 @@ func nameFor(t *testing.T, servers []string) string {
 		case "ours":
 			seeds.AddressRoutes(mux, func() seeds.Servers { return seeds.Servers{Nodes: addresses} })
 		}
-		go func() { _ = http.Serve(listeners[i], seeds.Guard(id, mux)) }()
+		go func() { _ = (&transport.Network{Insecure: true}).Server(seeds.Guard(id, mux)).Serve(listeners[i]) }()
 	}
 	return strings.Join(ips, "-") + ".test:" + port
 }

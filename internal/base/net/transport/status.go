@@ -21,12 +21,14 @@ func (e *StatusError) Is(target error) bool {
 	return target == ErrOtherProtocol && e.Code == http.StatusUpgradeRequired
 }
 
+const usesTLS = "the server uses TLS; pass --tls-ca, --tls-cert and --tls-key, or catena.TLS in Go"
+
 // ResponseError returns a *StatusError with the start of the response's body.
 func ResponseError(resp *http.Response) error {
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
 	message := strings.TrimSpace(string(text))
 	if message == plainToTLS {
-		message = "the server uses TLS; pass --tls-ca, --tls-cert and --tls-key, or catena.TLS in Go"
+		message = usesTLS
 	}
 	return &StatusError{resp.StatusCode, message}
 }

@@ -15,7 +15,7 @@ const maxSealed = 128 << 10
 // stream is a connection after its upgrade. It can be read and written without waiting, as a socket can.
 // All records of a write go to the socket together.
 type stream struct {
-	// Conn is TLS or a checkedConn, over records. If the other side has declined both, it is under itself, and records is nil.
+	// Conn is TLS or a checkedConn, over records. If the caller has offered neither, it is under itself, and records is nil.
 	net.Conn
 	records *recordConn
 	under   net.Conn
