@@ -100,13 +100,13 @@ func (c *Client) write(ctx context.Context, t *Txn, kind wire.Kind) (Result, err
 func (c *Client) startWrite(ctx context.Context, k *call, t *Txn, kind wire.Kind) error {
 	now := time.Now()
 	if t.id.IsZero() {
-		t.id = expiringIDAt(now)
+		t.id = expiringIDAt(c.dispatcher.Date(now))
 	}
 	if err := t.id.check(); err != nil {
 		return err
 	}
 	if t.takeEnds(); t.began == 0 && !t.dated && !kind.AsksForOutcome() {
-		t.began = now.UnixMilli()
+		t.began = c.dispatcher.Date(now).UnixMilli()
 	}
 	k.began, k.Dated, k.undated = t.began, t.dated || t.answered || t.moved || t.unseen > 0, t.undated
 	k.Kind, k.id, k.InDoubt, k.deliberate = kind, t.id, t.inDoubt, t.meant && !t.blankPrefix

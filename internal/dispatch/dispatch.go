@@ -15,6 +15,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -53,9 +54,24 @@ type Metered interface {
 	Account() *ledger.Account
 }
 
+// Clocked is the Network of a client inside a node, which goes by the cluster's time, since its own clock may be wrong.
+type Clocked interface {
+	// ClusterTime returns the zero value while that is not known.
+	ClusterTime(now time.Time) time.Time
+}
+
+// Date returns the time to tell the cluster for now, which is from time.Now.
+func (d *Dispatcher) Date(now time.Time) time.Time {
+	if d.clock == nil {
+		return now
+	}
+	return cmp.Or(d.clock.ClusterTime(now), now)
+}
+
 // Dispatcher serves one client. It is safe for concurrent use.
 type Dispatcher struct {
 	options Options
+	clock   Clocked
 	started time.Time
 	// life ends at Close, or when the seeds disagree. Every goroutine stops then, and is counted in running.
 	life    context.Context
@@ -83,6 +99,7 @@ type Dispatcher struct {
 // New does not touch the network. The first call does.
 func New(options Options) *Dispatcher {
 	d := &Dispatcher{started: time.Now(), options: options, links: map[endpoint]*link{}}
+	d.clock, _ = options.Network.(Clocked)
 	d.life, d.end = context.WithCancelCause(context.Background())
 	d.unrouted = &lane{owner: d, flow: newFlow(allRoom / 4)}
 	d.astray = &lane{owner: d, flow: newFlow(allRoom / 4)}

@@ -7,4 +7,4 @@ import (
 
 type Inside = inside
 
-func NewInside() Inside { return inside{new(transport.Network), ledger.New(1 << 20)} }
+func NewInside() Inside { return inside{clocked{Network: new(transport.Network)}, ledger.New(1 << 20)} }

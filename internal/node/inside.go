@@ -4,19 +4,29 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"time"
 
 	"example.com/catena/internal/base/memory/ledger"
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/changes"
+	"example.com/catena/internal/membership/agent"
 )
 
 // insidePrefix leads to the clients' paths as a server of the cluster.
 const insidePrefix = "/internal/gateway"
 
+// clocked is the network of a client in a node. It implements dispatch.Clocked.
+type clocked struct {
+	*transport.Network
+	agent *agent.Agent
+}
+
+func (n clocked) ClusterTime(now time.Time) time.Time { return n.agent.ClusterTime(now) }
+
 // inside is the network of the gateway's own client. Its connections must not count
 // as clients', or callers of the gateway could take the places that their calls need.
 type inside struct {
-	*transport.Network
+	clocked
 	memory *ledger.Ledger
 }
 

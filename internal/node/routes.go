@@ -50,7 +50,7 @@ func (n *node) routes(ctx context.Context) (http.Handler, error) {
 		BeginThaw: promise.BeginThaw, Levels: n.folder.Levels,
 	})
 
-	network := inside{&n.Network, n.memory}
+	network := inside{clocked{&n.Network, n.agent}, n.memory}
 	network.detourRoutes(mux, n.newestMap)
 	client, err := catena.NewClient(n.Advertise, &catena.Options{ClusterID: string(n.clusterID()), Network: network})
 	if err != nil {

@@ -9,6 +9,6 @@ import (
 
 // checkRecoveredShards goes through the node's own port, as an operator would.
 func (n *node) checkRecoveredShards(ctx context.Context) {
-	client := dispatch.Options{Seeds: []string{n.Advertise}, Network: &n.Network}
+	client := dispatch.Options{Seeds: []string{n.Advertise}, Network: clocked{&n.Network, n.agent}}
 	(&traces.Checker{Replicas: n.replicas, Client: client, Map: n.newestMap, Logger: n.logger}).Run(ctx)
 }

@@ -156,7 +156,7 @@ var ErrFuture = errors.New("the start is in the future")
 
 // awaitSince lets a time come that is a little ahead, as by another machine's clock. A cursor cannot name one that has not.
 func (c *Consumer[T]) awaitSince(ctx context.Context) error {
-	ahead := time.Until(time.UnixMilli(c.options.StartTime()))
+	ahead := time.UnixMilli(c.options.StartTime()).Sub(c.dispatcher.Date(time.Now()))
 	if ahead > min(c.options.Patience, mostAhead) {
 		return fmt.Errorf("%w, by %v", ErrFuture, ahead.Round(time.Second))
 	} else if ahead > 0 && !sleep.For(ctx, ahead) {

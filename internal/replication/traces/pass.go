@@ -41,8 +41,8 @@ type pass struct {
 
 func (p *pass) run(ctx context.Context) error {
 	since := p.check.Since()
-	// The shard's time may be ahead of this node's clock, and no consumer starts in the future.
-	err := p.readFrom(ctx, min(int64(since), time.Now().Add(-time.Second).UnixMilli()))
+	// The shard's time may be ahead of the cluster's, and no consumer starts in the future.
+	err := p.readFrom(ctx, min(int64(since), p.dispatcher.Date(time.Now()).Add(-time.Second).UnixMilli()))
 	if failure, is := errors.AsType[*consume.Failure](err); is && failure.Status == changes.TooOld {
 		p.gap = fmt.Errorf("shard %d has the parts of commits only from %s", failure.Shard, failure.Oldest.UTC().Format(time.RFC3339))
 		return p.readFrom(ctx, changes.Oldest)
