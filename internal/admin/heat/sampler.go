@@ -12,8 +12,9 @@ import (
 const (
 	// Rates are those of the last one to two periods.
 	period = 5 * time.Second
-	// mostSamples bounds the calls that a period keeps.
-	mostSamples = 256
+	// mostSamples bounds the calls that a period keeps, and mostNameBytes the names of their partitions, which are kept whole.
+	mostSamples   = 256
+	mostNameBytes = 16 << 10
 	// A sample has the first mostKeys of its call, and the first KeyBytes of each.
 	mostKeys = 8
 	KeyBytes = 64
@@ -35,6 +36,28 @@ type window struct {
 	began    time.Duration
 	halvings int
 	samples  [][]name
+	// nameBytes is the sum of their partitionBytes.
+	nameBytes int
+}
+
+func (w *window) add(sample []name) {
+	w.samples, w.nameBytes = append(w.samples, sample), w.nameBytes+partitionBytes(sample)
+	if count := len(w.samples); count == mostSamples || w.nameBytes > mostNameBytes {
+		rand.Shuffle(count, func(i, j int) { w.samples[i], w.samples[j] = w.samples[j], w.samples[i] })
+		for _, dropped := range w.samples[count/2:] {
+			w.nameBytes -= partitionBytes(dropped)
+		}
+		w.samples, w.halvings = slices.Delete(w.samples, count/2, count), w.halvings+1
+	}
+}
+
+func partitionBytes(sample []name) (bytes int) {
+	for _, n := range sample {
+		if n.key == "" {
+			bytes += len(n.partition)
+		}
+	}
+	return bytes
 }
 
 // Note takes a batch of so many calls. It asks only for the requests that it samples.
@@ -50,12 +73,8 @@ func (s *Sampler) take(request []byte) (distance int) {
 	names := namesIn(request)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	w := &s.latest
-	if w.samples = append(w.samples, names); len(w.samples) == mostSamples {
-		rand.Shuffle(mostSamples, func(i, j int) { w.samples[i], w.samples[j] = w.samples[j], w.samples[i] })
-		w.samples, w.halvings = slices.Delete(w.samples, mostSamples/2, mostSamples), w.halvings+1
-	}
-	return 1 + rand.IntN(2<<w.halvings-1)
+	s.latest.add(names)
+	return 1 + rand.IntN(2<<s.latest.halvings-1)
 }
 
 // namesIn returns the partitions and the first keys of a request, each once. The request need not be valid.

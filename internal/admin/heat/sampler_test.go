@@ -3,6 +3,7 @@ package heat
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,5 +71,21 @@ func TestAHotKeyShowsAmongMillionsOfPartitions(t *testing.T) {
 	}
 	if looks > 16*mostSamples {
 		t.Errorf("%d calls were looked at", looks)
+	}
+}
+
+func TestLongNamesMakeTheSampleSmaller(t *testing.T) {
+	var s Sampler
+	s.Advance(time.Hour)
+	hot := strings.Repeat("p", wire.MaxPartition)
+	call := read(hot, "gold")
+	for range 1000 {
+		s.Note(100, func(int) []byte { return call })
+		if bytes := len(s.latest.samples) * len(hot); bytes > mostNameBytes {
+			t.Fatalf("the sample has %d bytes of names", bytes)
+		}
+	}
+	if got := spotsOf(&s).Partitions[0]; string(got.Partition) != hot || got.Calls < 10_000 {
+		t.Errorf("the partition shows %.0f of 100,000 calls", got.Calls)
 	}
 }
