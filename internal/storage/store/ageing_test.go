@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,5 +78,26 @@ func TestFilesAndBytesLevelOffOverMonths(t *testing.T) {
 			r.awaitAtMost(2<<20, "bytes", func() int { return int(r.env.SizeOf(r.Database().Dir)) })
 			s.check(r)
 		})
+	}
+}
+
+func TestTheRecordOfPastFlushesStaysShort(t *testing.T) {
+	t.Parallel()
+	r := expiringReplica(t)
+	for range 800 {
+		r.write(putFor(fmt.Sprintf("%01024d", 0), time.Hour))
+		r.flush()
+	}
+	dir, size := r.Database().Dir, int64(0)
+	for _, name := range must(r.env.FS.List(dir)) {
+		if strings.HasPrefix(name, "MANIFEST") {
+			size += r.env.SizeOf(r.env.FS.PathJoin(dir, name))
+		}
+	}
+	if size > 1<<20 {
+		t.Errorf("the manifests of one key have %d bytes", size)
+	}
+	if r.chill(); len(r.keys()) != 1 {
+		t.Error("the key is gone")
 	}
 }

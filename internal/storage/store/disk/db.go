@@ -47,6 +47,8 @@ const (
 	openFiles = 4096
 	// tablesInBase bounds the size of a table on a node with little memory.
 	tablesInBase = 4
+	// longManifest is when a manifest with mostly past changes is written anew. Each checkpoint copies it, and each opening replays it in memory.
+	longManifest = 256 << 10
 	// retryPause slows the loop in which Pebble retries a failed compaction.
 	retryPause = 20 * time.Millisecond
 )
@@ -199,7 +201,7 @@ func (s *Shared) options(mode Mode) *pebble.Options {
 		ErrorIfNotExists:      mode != Create,
 		ReadOnly:              mode == Inspect,
 		MemTableSize:          16 << 10,
-		MaxManifestFileSize:   4 << 20,
+		MaxManifestFileSize:   longManifest,
 		L0CompactionThreshold: 2 * compactAt, // Pebble counts each layer twice
 		L0StopWritesThreshold: 1000,
 		LBaseMaxBytes:         s.baseSize,
