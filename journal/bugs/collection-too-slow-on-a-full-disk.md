@@ -19,4 +19,4 @@ Ten of those seconds pass before the collector looks at the disk.
 
 **Cost.** Where packs are under half dead, collection takes more from calls, for a shorter time.
 
-**Tests.** `TestCollectionAsksForThePaceThatItsCopyingTakes` and `TestNoCensusOfAFewPacksMissesMuchOfTheirWaste`.
+**Tests.** `TestCollectionAsksForThePaceThatItsCopyingTakes` and `TestACensusOfAFewPacksIsCloseToTheirWaste`.

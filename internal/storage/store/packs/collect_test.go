@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -224,19 +225,22 @@ func sixthDead(t *testing.T) (_ *savesDB, dead int64) {
 	return s, dead
 }
 
-func TestNoCensusOfAFewPacksMissesMuchOfTheirWaste(t *testing.T) {
+func TestACensusOfAFewPacksIsCloseToTheirWaste(t *testing.T) {
 	s, dead := sixthDead(t)
-	for range 200 {
+	const censuses = 400
+	var squares float64
+	for range censuses {
 		n := newCensus(s.db, s.latest, s.limit(), s.keeps)
 		must(t, n.update(t.Context(), s.keptAbove()))
 		var found int64
 		for _, u := range n.usage {
 			found += u.dead
 		}
-		// That is seven standard deviations.
-		if found < dead*7/10 {
-			t.Fatalf("a census has found %d of %d dead bytes", found, dead)
-		}
+		squares += math.Pow(float64(found-dead)/float64(dead), 2)
+	}
+	// It is about 0.07, and so many censuses measure that to within 0.003.
+	if deviation := math.Sqrt(squares / censuses); deviation > 0.11 {
+		t.Errorf("a census is off by %.2f of the dead bytes", deviation)
 	}
 }
 
