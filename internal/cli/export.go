@@ -15,6 +15,7 @@ import (
 	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/jsonl"
 	"example.com/catena/internal/backup/namedids"
+	"example.com/catena/internal/backup/target"
 	"example.com/catena/internal/base/files/durable"
 	"example.com/catena/internal/base/protocol/release"
 )
@@ -86,8 +87,7 @@ func writeWhole(path string, write func(*os.File) error) error {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	// Unlike a rename, a link fails if the name has been taken meanwhile.
-	if err := os.Link(file.Name(), path); err != nil {
+	if err := target.PlaceNew(file.Name(), path); err != nil {
 		return cmp.Or(requireAbsent(path), err)
 	}
 	return durable.SyncDir(vfs.Default, filepath.Dir(path))

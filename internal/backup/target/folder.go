@@ -64,18 +64,21 @@ func (f Folder) Create(_ context.Context, name string, content []byte) error {
 	if err := durable.MakeDir(vfs.Default, filepath.Dir(f.path(name))); err != nil {
 		return err
 	}
-	return f.write(name, content, func(temporary, path string) error {
-		err := os.Link(temporary, path)
-		if err == nil || errors.Is(err, fs.ErrExist) {
-			return err
-		}
-		// Without hard links, an empty file holds the name for a moment.
-		holder, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
-			return err
-		}
-		return errors.Join(holder.Close(), os.Rename(temporary, path))
-	})
+	return f.write(name, content, PlaceNew)
+}
+
+// PlaceNew gives a temporary file its name, and fails with fs.ErrExist if that is taken. The caller then removes the temporary name.
+func PlaceNew(temporary, path string) error {
+	err := os.Link(temporary, path)
+	if err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// Without hard links, an empty file holds the name for a moment.
+	holder, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(holder.Close(), os.Rename(temporary, path))
 }
 
 // write leaves a file whose name begins with the given one, if the process dies.

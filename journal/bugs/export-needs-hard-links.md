@@ -1,0 +1,13 @@
+# An export failed at its end on a file system without hard links
+
+Area: backups and archives. State: fixed.
+
+**Seen:** by a model tester. With `link` refused, as on exFAT and many network mounts, `catena export FILE` did all its work, failed and deleted it. A backup there worked.
+
+**Cause:** the export had its own way to name a finished file, without the backup's fallback.
+
+**Fix:** both use `target.PlaceNew`.
+
+**Test:** none of its own, since the project's tests have no such file system. The tester's case was run again.
+
+**Cost:** none.
