@@ -53,7 +53,8 @@ groups:
         annotations:
           summary: "Writes at {{ $labels.instance }} do not commit"
       - alert: CatenaKeysHeld
-        expr: max(catena_shard_oldest_hold_seconds) > 10
+        # A standby's holds end only as it replays, and keep no call waiting.
+        expr: max(catena_shard_oldest_hold_seconds) > 10 unless on () (max(catena_standby_timestamp_seconds) > 0 and max(catena_cluster_restricted_shards{access="restoring"}) > 0)
         for: 30s
         labels: {severity: page}
         annotations:
@@ -108,14 +109,18 @@ groups:
           summary: "{{ $value }} shards still turn writes away: {{ $labels.access }}"
           description: "Unless a freeze or a restore is under way, catena status names the command that opens them."
       - alert: CatenaArchiveBehind
-        # A node forgets the time at a restart.
-        expr: time() - (max(max_over_time(catena_archive_timestamp_seconds[1d])) > 0) > 120
+        # A node forgets both times at a restart.
+        expr: >-
+          time() - (
+            max by (archive) (max_over_time(catena_archive_lacks_since_timestamp_seconds[1d])) > 0
+            unless max by (archive) (max_over_time(catena_archive_lacks_since_timestamp_seconds[1d]))
+              < max by (archive) (max_over_time(catena_archive_released_timestamp_seconds[1d]))
+          ) > 120
         labels: {severity: page}
         annotations:
-          summary: "The archive lacks the last {{ $value | humanizeDuration }}"
-          description: "See what catena backup --follow says, or start it again."
+          summary: "The archive {{ $labels.archive }} lacks the last {{ $value | humanizeDuration }}"
+          description: "See what catena backup --follow says, or start it again. catena feed --release gives the archive up."
       - alert: CatenaArchiveBacklog
-        # Unlike the rule above, this also sees the slower of two archives.
         expr: max(catena_cluster_archives_behind) > 0
         for: 5m
         labels: {severity: page}

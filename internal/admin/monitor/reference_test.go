@@ -17,7 +17,7 @@ const referenceOpening = "# Metrics\n\n" +
 	"| Metric | Type | Labels | Meaning |\n|---|---|---|---|\n"
 
 // openLabels have values that depend on the cluster or the moment. Every scrape has all values of the others.
-var openLabels = []string{"shard", "node", "rack", "member", "cause"}
+var openLabels = []string{"archive", "shard", "node", "rack", "member", "cause"}
 
 // reference describes the metrics in the scrapes of a whole cluster.
 func reference(scrapes string) string {

@@ -114,6 +114,9 @@ func (c *Cluster) ReleaseArchive(ctx context.Context, archive changes.ArchiveID)
 		})
 		return slices.Max(named), err
 	})
+	if err == nil {
+		c.tellNodes(ctx, protocol.Reminder{ReleasedArchive: archive})
+	}
 	return found.Load(), err
 }
 

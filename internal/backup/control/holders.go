@@ -180,6 +180,11 @@ func (h *Holders) Reachable(shard cluster.ShardID) bool {
 // ReleaseCut has the nodes drop a cut. One that does not hear it does so in its own time.
 func (c *Cluster) ReleaseCut(ctx context.Context, word protocol.Reminder) {
 	word.Release = true
+	c.tellNodes(ctx, word)
+}
+
+// tellNodes does without those that do not answer at once.
+func (c *Cluster) tellNodes(ctx context.Context, word protocol.Reminder) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), retry.RoundPatience)
 	defer cancel()
 	var telling sync.WaitGroup

@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"example.com/catena/internal/base/protocol/changes"
 	"example.com/catena/internal/base/protocol/cluster"
 )
 
@@ -21,6 +22,8 @@ type Reminder struct {
 	Release bool     `json:",omitempty"`
 	// Finished is the time of the backup, once it is complete.
 	Finished int64 `json:",omitempty"`
+	// ReleasedArchive, in a word of its own, is one that needs no more alerts.
+	ReleasedArchive changes.ArchiveID `json:",omitempty"`
 }
 
 // HeldCut is one that a node has, or is making.

@@ -43,6 +43,7 @@ func (s *server) gather(st *protocol.Conn, j *protocol.GatherJob) (protocol.Gath
 	// A time ahead would silence the alert until it has come.
 	s.noteTime(&s.archived, min(j.Restorable, time.Now().UnixMilli()))
 	s.noteTime(&s.harmed, min(j.Harmed, time.Now().UnixMilli()))
+	s.archives.noteWave(j.Archive, j.Restorable, time.Now().UnixMilli())
 	s.Replicas.PassTime(j.Pass)
 	g := &gatherer{server: s, job: j, lease: s.Replicas.Ledger.Backups.Lease()}
 	defer g.lease.Release()

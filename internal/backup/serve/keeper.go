@@ -43,6 +43,7 @@ func (s *server) serveKeep(w http.ResponseWriter, r *http.Request) {
 		var word protocol.Reminder
 		if err = st.ExpectCall(&word, protocol.ShortCutLife); err == nil {
 			s.noteTime(&s.backedUp, word.Finished)
+			s.archives.noteRelease(word.ReleasedArchive, time.Now().UnixMilli())
 			err = st.SendCall(s.keeper.remind(word, host))
 		}
 	}

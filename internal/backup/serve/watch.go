@@ -20,6 +20,7 @@ const auditEvery = time.Minute
 type watch struct {
 	// These are the latest times, in milliseconds, that commands have told this run of the node.
 	backedUp, archived, harmed, replayed atomic.Int64
+	archives                             archiveWatch
 
 	mu      sync.Mutex
 	audited map[string]time.Time
@@ -38,6 +39,7 @@ func (w *watch) Collect(s monitor.Scrape) {
 	gauge("archive_timestamp_seconds", "The latest time to which the cluster's archive can be restored.", &w.archived)
 	gauge("archive_damage_timestamp_seconds", "When the cluster's archive was last found damaged, or got a gap.", &w.harmed)
 	gauge("standby_timestamp_seconds", "The latest time up to which a shard that the node leads has replayed an archive.", &w.replayed)
+	w.archives.collect(s)
 }
 
 // auditRarely logs a call unless the same caller has made the same one lately.

@@ -106,12 +106,16 @@ tests:
   - name: an archive that stops pages through restarts, and a standby gets a ticket only when it lags
     interval: 1m
     input_series:
-      - {series: 'catena_archive_timestamp_seconds{instance="n1"}', values: 0x2 180+60x7 0x200}
+      - {series: 'catena_archive_lacks_since_timestamp_seconds{instance="n1",archive="stopped"}', values: _x3 180+60x7 stale}
+      - {series: 'catena_archive_lacks_since_timestamp_seconds{instance="n1",archive="running"}', values: 0+60x210}
+      - {series: 'catena_archive_lacks_since_timestamp_seconds{instance="n1",archive="released"}', values: 0+60x10 0x200}
+      - {series: 'catena_archive_released_timestamp_seconds{instance="n1",archive="released"}', values: 0x10 630x200}
+      - {series: 'catena_shard_oldest_hold_seconds{instance="s1",shard="1"}', values: 0+60x210}
       - {series: 'catena_standby_timestamp_seconds{instance="s1"}', values: 0+60x180 10800x30}
       - {series: 'catena_cluster_restricted_shards{instance="m1",access="restoring"}', values: 8x210}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing",alertname=~".*Behind"})', eval_time: 11m, exp_samples: []}
-      - expr: ALERTS{alertstate="firing",alertname=~".*(Behind|Shards.*)"}
+      - expr: ALERTS{alertstate="firing",alertname=~".*(Behind|Shards.*|Held)"}
         eval_time: 170m
-        exp_samples: [{labels: 'ALERTS{alertname="CatenaArchiveBehind",alertstate="firing",severity="page"}', value: 1}]
+        exp_samples: [{labels: 'ALERTS{alertname="CatenaArchiveBehind",alertstate="firing",archive="stopped",severity="page"}', value: 1}]
       - {expr: 'count(ALERTS{alertname="CatenaStandbyBehind",alertstate="firing"})', eval_time: 200m, exp_samples: [{value: 1}]}
