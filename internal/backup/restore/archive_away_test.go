@@ -118,10 +118,11 @@ func TestNoShardKeepsLessThanAnArchiveLacks(t *testing.T) {
 	eventually(t, "the archive has its slot", func() bool { return strings.Contains(s.run("feed"), "--release") })
 	archiver.stop()
 	s.tick()
-	time.Sleep(1100 * time.Millisecond)
+	// The shards are idle for longer than the new keep, which is in turn more than a running archive lags.
+	time.Sleep(6 * time.Second)
 	refused := func() {
 		t.Helper()
-		s.refuses("would get a gap", "feed", "--keep", "1s")
+		s.refuses("would get a gap", "feed", "--keep", "5s")
 		for shard, reach := range must(s.heads().Feed(t.Context(), nil)) {
 			if reach.Keep != time.Hour {
 				t.Fatalf("shard %d keeps its feed for %v", shard, reach.Keep)
@@ -133,5 +134,5 @@ func TestNoShardKeepsLessThanAnArchiveLacks(t *testing.T) {
 	s.tick()
 	refused()
 	s.run("feed", "--release", restore.IDOfArchive(t, dir))
-	s.run("feed", "--keep", "1s")
+	s.run("feed", "--keep", "5s")
 }
