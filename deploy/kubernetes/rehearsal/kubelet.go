@@ -65,10 +65,7 @@ func (p *pod) live(life context.Context, returns bool) {
 }
 
 func (p *pod) checkMayStop() {
-	dns.Lock()
-	count := len(pods)
-	dns.Unlock()
-	if count < firstPods {
+	if count := len(podNames()); count < firstPods {
 		log.Fatalf("Kubernetes deletes %s while only %d pods run", p.Name, count)
 	}
 	if !p.ready.Load() {

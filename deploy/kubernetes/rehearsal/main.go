@@ -58,7 +58,7 @@ func main() {
 	scaleDownAndUp()
 
 	log.Print("a cold start with data")
-	run(kubectl("delete", "pods", "--all"))
+	deletePods(podNames()...)
 	run(updateScript())
 	run(operator("verify"))
 	log.Print("all is well")
@@ -103,7 +103,7 @@ func drainBesideAPausedNode() {
 func restartBesideAnAbsentNode() {
 	log.Print("a node restarts while another is away")
 	heldBack.Store("catena-node-0")
-	run(kubectl("delete", "pod", "catena-node-0", "catena-node-1"))
+	deletePods("catena-node-0", "catena-node-1")
 	await("the restart", func() bool { return running("catena-node-1") != nil })
 	restarted := running("catena-node-1")
 	await("a write", func() bool {
@@ -137,6 +137,18 @@ func scaleDownAndUp() {
 		run(kubectl("delete", "pvc", "data-"+name))
 	}
 	grow()
+}
+
+// deletePods returns once their processes have ended. kubectl's own wait can take a successor of the same name for the pod.
+func deletePods(names ...string) {
+	var doomed []*pod
+	for _, name := range names {
+		doomed = append(doomed, running(name))
+	}
+	run(kubectl(append([]string{"delete", "pods", "--wait=false"}, names...)...))
+	for _, p := range doomed {
+		await(p.Name+" to stop", func() bool { return running(p.Name) != p })
+	}
 }
 
 // trade runs audited benchmarks until it is told to end, and counts the calls that fail.

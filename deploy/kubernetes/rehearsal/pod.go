@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -44,6 +46,12 @@ func running(name string) *pod {
 	dns.Lock()
 	defer dns.Unlock()
 	return pods[name]
+}
+
+func podNames() []string {
+	dns.Lock()
+	defer dns.Unlock()
+	return slices.Collect(maps.Keys(pods))
 }
 
 func (p *pod) container() *core.Container { return &p.Spec.Containers[0] }
