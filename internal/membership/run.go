@@ -84,6 +84,7 @@ func serve(ctx context.Context, o *Options, listener net.Listener) error {
 	parts.Go(func() error { return s.narrate(running) })
 	parts.Go(func() error { return s.surveyMembers(running) })
 	parts.Go(func() error { return g.YieldIfCutOff(running) })
+	parts.Go(func() error { return g.ExerciseDisks(running) })
 	if err := parts.Wait(); ctx.Err() == nil {
 		return err
 	}
