@@ -8,4 +8,6 @@ import (
 
 type Inside = inside
 
-func NewInside() Inside { return inside{clocked{new(transport.Network), new(agent.Agent)}, ledger.New(1 << 20)} }
+func NewInside() Inside {
+	return inside{clocked{new(transport.Network), new(agent.Agent)}, ledger.New(1 << 20)}
+}

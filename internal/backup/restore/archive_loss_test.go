@@ -15,7 +15,7 @@ import (
 	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 )
 
@@ -81,7 +81,7 @@ func TestAnArchiveGoesOnAfterAShardWasEmptied(t *testing.T) {
 // hasTrace tells the refusal for a trace from that for a gap, which every name gets.
 func hasTrace(err error) bool {
 	e, is := errors.AsType[*catena.Error](err)
-	return is && errors.Is(err, catena.ErrTooOld) && strings.Contains(e.Message, store.MayBeLost)
+	return is && errors.Is(err, catena.ErrTooOld) && strings.Contains(e.Message, ids.MayBeLostMessage)
 }
 
 func TestAnArchiveTellsOfALossThatLeavesNoGapInIt(t *testing.T) {

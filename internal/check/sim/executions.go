@@ -7,6 +7,7 @@ import (
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 )
 
@@ -96,7 +97,7 @@ func (d *database) checkWrite(x *execution, a *attempt, now *store.Now, reply []
 	}
 	want := x.after.write(a.id, a.request, now, freedom{
 		version:  max(got.Version, x.after.version+1),
-		expired:  got.Status == wire.TooOld && got.Message != store.Undone && len(a.request.Name) == 0 && a.request.Expiring.Millis() < s.latestClock-now.Window.Milliseconds(),
+		expired:  got.Status == wire.TooOld && got.Message != ids.UndoneMessage && len(a.request.Name) == 0 && a.request.Expiring.Millis() < s.latestClock-now.Window.Milliseconds(),
 		noRoom:   got.Reason == wire.ReasonDiskFull && now.Shortage.State >= cluster.DiskFull,
 		spanning: reply,
 	})

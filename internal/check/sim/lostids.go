@@ -39,20 +39,20 @@ func (d *database) checkLoss(x *execution, a *attempt, now *store.Now, got *wire
 	// A loss can bring back the refusal of an earlier use.
 	known = known && (len(r.Name) == 0 || x.after.verdict(a.id).outcome.Status != wire.Refused)
 	switch got.Message {
-	case store.Unchecked:
+	case ids.UncheckedMessage:
 		if d.counts[UncheckedCalls]++; !d.mayBeUnchecked || known || r.Kind == wire.KindCommit && !r.Spans {
 			d.failf("%v holds request %d of shard %d back for a check, and no loss explains that", d.peer, a.id, d.shard.id)
 		}
-	case store.Unsure:
+	case ids.UnsureMessage:
 		if !d.followGap(x, a, now) {
 			d.failf("%v is unsure of request %d of shard %d, and no gap in a check explains that", d.peer, a.id, d.shard.id)
 		}
-	case store.MayBeLost, store.HasMarker:
+	case ids.MayBeLostMessage, ids.HasMarkerMessage:
 		// A marker also counts over a refusal.
 		if !d.mayBeUnchecked || known && (len(r.Name) > 0 || x.after.verdict(a.id).outcome.Status == wire.Applied) || !d.wasDecided(r) {
 			d.failf("%v says that request %d of shard %d may be lost, and no guest has applied it", d.peer, a.id, d.shard.id)
 		}
-	case store.NeedsBeginning:
+	case ids.NeedsBeginningMessage:
 		return d.unsureBefore != 0 && r.Kind == wire.KindUpdate && callerOf(r) == caller{} && x.after.verdict(a.id) == nil
 	default:
 		return false
@@ -198,7 +198,7 @@ func (w *world) readParts(guest *shard, check *record.Check) (parts []record.Gue
 	head := guest.heads[len(guest.heads)-1].latest.replica(guest.id)
 	q := changes.Question{Parts: true, Since: int64(check.Since()), Homes: check.Homes()}
 	if head == nil || !head.hasSoundDatabase() || !head.chain.Leading() || head.shard.stateAt(head.applied) != guest.newest() || head.db.InDoubt() ||
-		slices.ContainsFunc(head.db.HeldParts(), func(held store.HeldPart) bool { return held.MayBeLost(q.Homes) }) {
+		slices.ContainsFunc(head.db.HeldParts(), func(held record.HeldPart) bool { return held.MayBeLost(q.Homes) }) {
 		return nil, false, false
 	}
 	for place := (changes.Place{HashRange: cluster.AllHashes, Shard: guest.id, Stage: changes.Starting}); ; {

@@ -86,7 +86,7 @@ func (d *database) mayTurnAway(last *verdict, r *wire.Request, now *store.Now, o
 
 // waitsOutTrace reports whether a guest may refuse a name that has ended. Behind a gap it does so for a minute.
 func (d *database) waitsOutTrace(last *verdict, r *wire.Request, got *wire.Outcome) bool {
-	if d.unsureBefore == 0 || got.Message != store.SplitByLoss || last == nil || last.gone == nil {
+	if d.unsureBefore == 0 || got.Message != ids.SplitByLossMessage || last == nil || last.gone == nil {
 		return false
 	}
 	for v := last; v != nil; v = v.earlier {

@@ -9,7 +9,7 @@ import (
 	"example.com/catena/internal/base/protocol/changes"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/chain"
-	"example.com/catena/internal/storage/store"
+	"example.com/catena/internal/storage/store/record"
 )
 
 // Consumers of the change feed read a store by themselves. A replica's steps only confirm its state for them.
@@ -41,13 +41,13 @@ func (s *Set) Confirm(ctx context.Context, places []changes.Place, patience time
 
 // Prove is like Confirm, and gives each shard that has confirmed with the parts that it has yet to apply.
 // Once one has, the others get only so much grace. Unless since is zero, a shard also has every record that it will ever give an earlier time.
-func (s *Set) Prove(ctx context.Context, places []changes.Place, since int64, patience, grace time.Duration) map[cluster.ShardID][]store.HeldPart {
+func (s *Set) Prove(ctx context.Context, places []changes.Place, since int64, patience, grace time.Duration) map[cluster.ShardID][]record.HeldPart {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	type result struct {
 		shard     cluster.ShardID
 		confirmed bool
-		held      []store.HeldPart
+		held      []record.HeldPart
 	}
 	asked, results := map[cluster.ShardID]bool{}, make(chan result, len(places))
 	for _, p := range places {
@@ -63,7 +63,7 @@ func (s *Set) Prove(ctx context.Context, places []changes.Place, since int64, pa
 			results <- r
 		})
 	}
-	proofs := map[cluster.ShardID][]store.HeldPart{}
+	proofs := map[cluster.ShardID][]record.HeldPart{}
 	for range len(asked) {
 		select {
 		case r := <-results:

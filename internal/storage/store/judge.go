@@ -16,26 +16,20 @@ var (
 	errIDReused   = errors.New("the request ID was used for a different request")
 	errOutOfSight = errors.New("the outcome of this ID needs a certificate that may read every partition of its commit")
 	errClockAhead = errors.New("the time in the request ID is more than a minute ahead of the server's clock")
-	errUnsure     = tooOld(Unsure)
-	errCopied     = tooOld(HasMarker)
+	errUnsure     = tooOld(ids.UnsureMessage)
+	errCopied     = tooOld(ids.HasMarkerMessage)
 )
-
-// Undone is the message for an ID whose commit a restore has taken back.
-const Undone = "a restore of the partition has undone this ID's commit, and the ID never runs again"
-
-// NeedsBeginning is that for an undated call which may be a repeat.
-const NeedsBeginning = "the ID has had an outcome that has ended or was forgotten, or a recovery may have lost one; a new call with it needs began_at_ms"
 
 var refusals = [...]error{
 	ids.Expired:        errTooOld,
 	ids.Repeat:         tooOld("this call may be from before its ID last ended, or was forgotten or resolved"),
 	ids.Ahead:          errClockAhead,
-	ids.NeedsBeginning: tooOld(NeedsBeginning),
+	ids.NeedsBeginning: tooOld(ids.NeedsBeginningMessage),
 	ids.OtherBody:      errIDReused,
 	ids.Hidden:         errOutOfSight,
-	ids.Undone:         tooOld(Undone),
+	ids.Undone:         tooOld(ids.UndoneMessage),
 	ids.Copied:         errCopied,
-	ids.MayBeLost:      tooOld(MayBeLost),
+	ids.MayBeLost:      tooOld(ids.MayBeLostMessage),
 	ids.Unsure:         errUnsure,
 	ids.Wait:           errCallUnchecked,
 }

@@ -95,13 +95,10 @@ func (s *Shard) isUnchecked(state *record.Meta) bool {
 	return state.Lost.Before != 0 && state.Lost != s.overlay.checked
 }
 
-// Unchecked is the message for whatever has to wait.
-const Unchecked = "after a forced recovery, the shard has yet to learn what the other shards have applied; `catena status` says what it waits for"
-
 var (
-	errUnchecked = errors.New(Unchecked)
+	errUnchecked = errors.New(ids.UncheckedMessage)
 	// Its reason does not make a client send fewer calls of other kinds.
-	errCallUnchecked = declined((&wire.Outcome{Status: wire.Retryable, Reason: wire.ReasonHeld, Message: Unchecked}).Append(nil))
+	errCallUnchecked = declined((&wire.Outcome{Status: wire.Retryable, Reason: wire.ReasonHeld, Message: ids.UncheckedMessage}).Append(nil))
 )
 
 // RequireChecked is for a head that is to give a cut or a range.

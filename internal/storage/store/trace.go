@@ -15,11 +15,9 @@ import (
 // So each guest keeps a trace of the ID among its own. A home asks for a part only if it has no outcome for the ID.
 // So it has lost the use of any trace that has not ended, unless it tells of an erasure. No shard need know of the recovery.
 // A call with other guests, or none, is stopped by the home once the traces have come there: see loss.go.
+// There a trace is a row like any other, so moves, backups, standbys, copies and exports carry it. An expiring ID gets a marker.
 
-// SplitByLoss is the message of a guest whose trace bars a call.
-const SplitByLoss = "another partition has its part of this ID's commit, but the home has no outcome: it was left out of an import or a copy, or lost in a recovery, after which `catena half-applied` names such commits; if its name has only just ended, a new call can use that in a minute"
-
-var splitByLoss = tooOld(SplitByLoss)
+var splitByLoss = tooOld(ids.SplitByLossMessage)
 
 // leaveTrace goes with a settlement. The trace outlasts every call that begins before the ID's end.
 func (x *callExecution) leaveTrace(held *cross.Hold) {
@@ -80,5 +78,12 @@ func (x *callExecution) checkExpiringTrace(trace *request) error {
 	if copied {
 		return errCopied
 	}
+	return err
+}
+
+// readTrace answers a wire.KindReadTrace.
+func (x *callExecution) readTrace(r *request) error {
+	row, err := x.view.namedRow(r.Name)
+	x.reply = record.TraceAnswer(&row, x.shardTime()).Append(x.reply[:0])
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 )
@@ -22,7 +23,8 @@ func TestASlowMemberLetsNoCallPassACheckOrItsGap(t *testing.T) {
 	b.tellOfLoss()
 	b.resolves(wire.Retryable, unnamed, 0)
 	job := b.home.Check()
-	if held := (HeldPart{home: []byte("p"), arrived: record.ClockAt(b.home.clock.Wall.Add(behind))}); !held.MayBeLost(job.Homes()) {
+	later := cross.Hold{Label: cross.LabelOf(commitAt(startClock.Wall, 1), [][]byte{[]byte("p")}), Age: cross.Age(b.home.clock.Wall.Add(behind).UnixNano())}
+	if held := record.PartOf(&later); !held.MayBeLost(job.Homes()) {
 		t.Error("the check does not wait for a hold with a later time")
 	}
 	b.home.commitRecords(job.End(true))
