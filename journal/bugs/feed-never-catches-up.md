@@ -8,7 +8,7 @@ Area: clients. State: fixed.
 
 **Cause.** Each page was a new request, whose `caught_up` is about the time of that request.
 
-**Fix.** If the first page has not caught up, the client reads the stream `Follow` until that has, and then asks for pages again.
+**Fix.** If a page has not caught up, the client reads the stream `Follow` until that has, and then asks for pages again.
 
 **Test.** `test_a_feed_catches_up_beside_quicker_writers`, and its like in C#.
 

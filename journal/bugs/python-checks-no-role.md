@@ -12,4 +12,4 @@ Area: clients. State: fixed.
 
 **Test.** `TestCertificatesInPython`, in "no role beyond the greeting".
 
-**Cost.** With TLS, the event loop encrypts and copies each message. The tunnel's entry has the numbers.
+**Cost.** The event loop encrypts and copies each message. The tunnel's entry has the numbers.

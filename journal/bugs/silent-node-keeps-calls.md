@@ -8,7 +8,7 @@ Area: clients. State: fixed.
 
 **Cause.** The link watched only its oldest attempt, whose time had doubled to 64 s.
 
-**Fix.** Each attempt is given up when it is overdue, and the link then takes no more. The others keep their time. Ending the whole link would stop a large call on a slow network whenever a small one waited behind it.
+**Fix.** Each attempt is given up when it is overdue, and the link then takes no more. The others keep their time. Ending the whole link would put them in doubt for a node that may only be slow.
 
 **Test.** `test_a_patient_call_keeps_no_other_at_a_silent_node`, and its like in C#.
 

@@ -167,6 +167,37 @@ internal sealed class Outcomes
         closing.Cancel();
     }
 
+    public async Task ANodeThatSendsBytesIsNotSilent()
+    {
+        using var client = new Fake(Silence).Client();
+        using var closing = new CancellationTokenSource();
+        var contact = await client.Nodes.ConnectAsync(null, null, default);
+        var large = new Attempt(new(new(), TimeSpan.MaxValue), TimeSpan.FromMilliseconds(100));
+        (await Link.OpenAsync(contact, closing.Token)).Send(large);
+        for (var beats = 0; beats < 60; beats++)
+        {
+            contact.Pulse.Beat();
+            await Task.Delay(50);
+        }
+        Equal(large.Task.IsCompleted, false);
+        closing.Cancel();
+    }
+
+    public async Task AnUpdateThatGivesUpTakesTheOfferToItsResolve()
+    {
+        var node = new Fake(Failure(Outcome.Unknown, Reason.ClockAhead, offer: 1000), Applied);
+        using var client = node.Client();
+        await client.UpdateAsync("p", "order", _ => throw new FormatException());
+        Equal(node.Calls[^1].Call.Message(3)!.Number(6), 1000);
+    }
+
+    public async Task AFeedIsRetryableWhileItsPagesLackAShard()
+    {
+        var node = new Fake { Page = new Writer().Text(3, "the page lacks shard 1").Message(4, new Writer()).Text(5, "c") };
+        using var client = node.Client(options: Patient with { Timeout = TimeSpan.FromMilliseconds(500) });
+        await Throws<RetryableException>(client.ChangesAsync(FeedStart.Oldest).ToList());
+    }
+
     public async Task AClientOutlivesTheNodeThatItWasGiven()
     {
         var node = new Fake(Applied);

@@ -61,6 +61,9 @@ internal sealed class Fake(params Writer[] answers)
 
     public string? Dead { get; set; }
 
+    /// <summary>Every page of its feed. It has no stream of that.</summary>
+    public Writer? Page { get; init; }
+
     public static Writer Failure(Outcome outcome, Reason reason = Reason.None, long? offer = null) =>
         new Writer().Message(4, new Writer().Number(1, (long)outcome).Number(2, (long)reason).Number(9, offer));
 
@@ -79,6 +82,8 @@ internal sealed class Fake(params Writer[] answers)
                 "/v1/cluster" => new StringContent($$"""{"cluster": "{{(address == Theirs ? "theirs" : "ours")}}"}"""),
                 "/v1/map" when address == Theirs => new StringContent("{}"),
                 "/v1/map" => new StringContent($$"""{"nodes": [{"address": "{{Ours}}"}, {"address": "{{Peer}}"}]}"""),
+                "/v1/changes" => new ReadOnlyMemoryContent(Page!.Written),
+                "/catena.v1.Catena/Follow" => new StringContent(""),
                 _ => Stream(address, request, stop),
             },
         };

@@ -200,6 +200,55 @@ class Outcomes(unittest.TestCase):
             self.assertEqual((lost, link.retired), (["hasty"], True))
 
     @in_loop
+    async def test_a_node_that_sends_bytes_is_not_silent(self) -> None:
+        async with fake(SILENCE) as node, node.client() as client:
+            contact, lost = await client._directory.connect(None), list[str]()
+            self.assertGreater(contact.channel.tunnel.heard, 0)
+            link = Link[str](contact, client._tasks, lambda *_: None, lambda: None, lambda some, _: lost.extend(some))
+            link.send([("large", pb.Call(timeout_ms=100))])
+            while link._now < 3 and not lost:
+                contact.channel.tunnel.heard += 1
+                await asyncio.sleep(0.01)
+            self.assertEqual(lost, [])
+
+    @in_loop
+    async def test_a_call_with_no_time_left_keeps_the_doubt(self) -> None:
+        async with fake(LOST, FROZEN) as node, node.client() as client:
+            txn = trade()
+            with self.assertRaises(Retryable):
+                await client.commit(txn, timeout=0)
+            for timeout in (LONG, -1):
+                with self.assertRaises(Unknown):
+                    await client.commit(txn, timeout=timeout)
+
+    @in_loop
+    async def test_an_update_that_gives_up_takes_the_offer_to_its_resolve(self) -> None:
+        async with fake(failure("UNKNOWN", "CLOCK_AHEAD", offer=1000), APPLIED) as node, node.client() as client:
+            await client.update_with_id("p", "order", lambda _: 1 / 0)
+            self.assertEqual(node.calls[-1].resolve.began_at_ms, 1000)
+
+    @in_loop
+    async def test_a_feed_is_retryable_at_a_member_and_while_its_pages_lack_a_shard(self) -> None:
+        lacking = pb.ChangesResponse(cursor="c", transactions=[pb.Transaction()], message="the page lacks shard 1")
+        async with fake() as node, node.client() as client:
+            for node.page in (None, lacking):
+                with self.assertRaises(Retryable):
+                    async for _ in client.changes("oldest", timeout=0.5):
+                        pass
+
+    @in_loop
+    async def test_a_feed_that_is_connecting_ends_with_its_client(self) -> None:
+        callers: list[asyncio.StreamWriter] = []
+        server = await asyncio.start_server(lambda _, writer: callers.append(writer), "127.0.0.1", 0)
+        async with catena.AsyncClient(f"127.0.0.1:{server.sockets[0].getsockname()[1]}") as client:
+            step = asyncio.ensure_future(anext(client.changes("oldest", timeout=0)))
+            await until(lambda: callers)
+        with self.assertRaises(Retryable):
+            await step
+        server.close()
+        callers[0].close()
+
+    @in_loop
     async def test_a_tunnel_lets_no_other_program_through(self) -> None:
         async with fake(APPLIED) as node:
             tunnel = Tunnel(await asyncio.open_connection(*node.address.split(":")))
@@ -298,7 +347,7 @@ class BadInput(unittest.TestCase):
             ("not HOST:PORT", lambda: catena.Client("http://db1:7400")),
             ("cluster ID is empty", lambda: catena.Client("db1:7400", cluster_id="")),
             ("cannot use", lambda: catena.Client("db1:7400", tls=catena.Tls("", "", ""))),
-            ("timeout must be", lambda: client.get("p", "k", timeout=0)),
+            ("timeout must be", lambda: client.get("p", "k", timeout=math.nan)),
             ("keys must be a list", lambda: client.read("p", get="gold")),
             ("scan must be of the type Scan", lambda: client.scan("p", "gold/")),
             ("over the limit of 8 MiB", lambda: client.commit(Txn("p").put("k", bytes(10 << 20)))),

@@ -171,6 +171,8 @@ export class Client {
 
   #calls(options: CallOptions = {}): Calls {
     const { timeoutMs, signal } = checkOptions("a call", options, [], callOptions);
-    return new Calls(this.#dispatcher, { deadline: performance.now() + checkTimeout(timeoutMs ?? this.#timeoutMs), signal });
+    // What is left of a budget may be nothing. The call then ends as at its deadline, which keeps a write's doubt.
+    const ms = typeof timeoutMs === "number" && timeoutMs <= 0 ? 0 : checkTimeout(timeoutMs ?? this.#timeoutMs);
+    return new Calls(this.#dispatcher, { deadline: performance.now() + ms, signal });
   }
 }

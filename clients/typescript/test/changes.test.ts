@@ -1,8 +1,11 @@
 import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
+import { createServer } from "node:http2";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Client, namedId, Txn, WrongClusterError, type Batch, type FeedOptions, type Start } from "../src/index.js";
+import { Directory } from "../src/net/directory.js";
 import { Openings } from "../src/net/openings.js";
 import { catena, Cluster, execute } from "./cluster.js";
 import { fakeNode } from "./fake.js";
@@ -21,6 +24,26 @@ test("a feed that opens after a later call has stopped waiting is retryable", as
   await Promise.all([openings.wait(performance.now()), setTimeout(10)]);
   node.emit("opened");
   await assert.rejects(opening, { outcome: "RETRYABLE" });
+});
+
+test("a feed is retryable at a member", async (t) => {
+  const member = createServer((request, response) => {
+    response.statusCode = request.url === "/v1/cluster" ? 200 : 404;
+    response.end(JSON.stringify({ cluster: "ours" }));
+  });
+  await once(member.listen(0, "127.0.0.1"), "listening");
+  const client = new Client(`127.0.0.1:${(member.address() as AddressInfo).port}`, { timeoutMs: 500 });
+  t.after(() => member.close());
+  t.after(() => client.close());
+  await assert.rejects(client.changes("oldest").next(), { outcome: "RETRYABLE" });
+});
+
+test("a consumer keeps its list of nodes fresh", async (t) => {
+  const refresh = t.mock.method(Directory.prototype, "refresh");
+  const client = new Client((await fakeNode(t, [])).address, { timeoutMs: 60_000 });
+  t.after(() => client.close());
+  await client.changes("oldest").next();
+  assert.ok(refresh.mock.callCount() > 0);
 });
 
 test("a quiet consumer goes on after a GOAWAY", async (t) => {
@@ -109,6 +132,21 @@ test("the change feed", async (t) => {
       if (caughtUp) break;
     }
     assert.deepEqual(versions, [version]);
+  });
+
+  await t.test("gives a slow consumer larger batches", async () => {
+    const [commits, feed] = [50, client.changes("now", { partition: "hurried" })];
+    await feed.next();
+    for (let i = 0; i < commits; i++) {
+      await client.commit(new Txn("hurried").add("n", 1));
+      await setTimeout(20);
+    }
+    let [seen, batches] = [0, 0];
+    for await (const { transactions } of feed) {
+      if (transactions.length > 0) batches++;
+      if ((seen += transactions.length) >= commits) break;
+    }
+    assert.ok(seen === commits && batches < commits / 2, `${seen} came in ${batches} batches`);
   });
 
   await t.test("gives no empty batch that lacks an earlier commit", async () => {

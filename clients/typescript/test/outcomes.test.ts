@@ -55,6 +55,23 @@ test("a commit has the ID of the moment at which it was made, and another keep m
     assert.equal(await ending(client.commit(txn.withId(namedId("c", { keepMs })))), "UNKNOWN");
 });
 
+test("a call with no time left keeps the doubt", async (t) => {
+  const [client, txn] = [new Client((await fakeNode(t, [unknown, frozen])).address), reward()];
+  const endings = [];
+  for (const timeoutMs of [0, 60_000, -1]) endings.push(await ending(client.commit(txn, { timeoutMs })));
+  assert.deepEqual(endings, ["RETRYABLE", "UNKNOWN", "UNKNOWN"]);
+});
+
+test("an update that gives up takes the offer to its resolve", async (t) => {
+  const { address, calls } = await fakeNode(t, [
+    { case: "failure", value: { outcome: Outcome.UNKNOWN, beginAtMs: 1000n } },
+    applied,
+  ]);
+  await new Client(address, { timeoutMs: 60_000 }).updateWithId("p", namedId("order"), () => assert.fail());
+  const request = calls.at(-1)?.request;
+  assert.equal(request?.case === "resolve" && request.value.beganAtMs, 1000n);
+});
+
 test("an invalid update leaves its ID free", async (t) => {
   const { address, calls } = await fakeNode(t, [conflict]);
   const client = new Client(address, { timeoutMs: 60_000 });

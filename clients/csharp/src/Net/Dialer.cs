@@ -24,11 +24,11 @@ internal sealed class Dialer(ClientOptions options)
         AskAsync(target, "/v1/map", map => map["nodes"]?.AsArray().Select(node => (string?)node?["address"]).OfType<string>().ToArray() ?? [], stop);
 
     /// <summary>Returns a client of this machine alone. With a ping timeout, its requests fail once the machine is silent for so long.</summary>
-    public HttpClient Open(Target target, TimeSpan? pingTimeout = null)
+    public HttpClient Open(Target target, TimeSpan? pingTimeout = null, Pulse? pulse = null)
     {
         var handler = new SocketsHttpHandler
         {
-            ConnectCallback = (_, stop) => ConnectAsync(target.Place, stop),
+            ConnectCallback = (_, stop) => ConnectAsync(target.Place, pulse ?? new(), stop),
             ConnectTimeout = Timeout,
             // Only this client may repeat a call, since it must know of every attempt.
             UseProxy = false,
@@ -51,13 +51,13 @@ internal sealed class Dialer(ClientOptions options)
         };
     }
 
-    private static async ValueTask<Stream> ConnectAsync(IPEndPoint place, CancellationToken stop)
+    private static async ValueTask<Stream> ConnectAsync(IPEndPoint place, Pulse pulse, CancellationToken stop)
     {
         var socket = new Socket(place.AddressFamily, SocketType.Stream, ProtocolType.Tcp) { NoDelay = true };
         try
         {
             await socket.ConnectAsync(place, stop);
-            return new NetworkStream(socket, ownsSocket: true);
+            return pulse.StreamOf(socket);
         }
         catch
         {

@@ -105,7 +105,7 @@ internal sealed class Dispatcher(Nodes nodes, TimeSpan patience, CancellationTok
             var error = FailureOf(failure);
             request.Offer = failure.Number(9);
             request.InDoubt |= error is UnknownException;
-            if (!MayPass(error)) throw error;
+            if (!MayPass(error) || request.Offer is not null) throw error;
             var (now, timedOut) = (Clock.Now, error.Reason == Reason.Deadline);
             if (timedOut) allowed = Clock.Min(2 * allowed, MaxPatience);
             // A node that is cut off refuses at once when its queue is full. The shard may be at fault instead, so each node gets a while.

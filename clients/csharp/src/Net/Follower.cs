@@ -5,7 +5,7 @@ namespace Catena.Net;
 
 /// <summary>
 /// Fetches the change feed, and goes on from the last cursor at another node after any failure that may pass.
-/// Once it has caught up, each page is asked for when the caller wants it, so an empty one is as fresh as a read.
+/// While it is caught up, each page is asked for when the caller wants it, so an empty one is as fresh as a read.
 /// </summary>
 internal sealed class Follower(Nodes nodes, FeedStart start, Writer filter, TimeSpan patience, CancellationToken closing) : IDisposable
 {
@@ -19,10 +19,18 @@ internal sealed class Follower(Nodes nodes, FeedStart start, Writer filter, Time
     // A page has caught up only with its own request, so beside quick writers none would. A stream keeps its goal.
     private bool behind;
     private Stream? stream;
+    private TimeSpan streamingSince, callersTime, leftAt = Clock.Now;
+    // It is set from a page that was cut short until all shards are known to answer. A stream ends if one does not.
+    private TimeSpan? lackingSince;
+
+    /// <summary>This clock stands still while the caller has a page in hand.</summary>
+    private TimeSpan Now => Clock.Now - callersTime;
 
     public async Task<Batch> NextAsync(TimeSpan deadline, CancellationToken cancellation)
     {
         using var stop = CancellationTokenSource.CreateLinkedTokenSource(cancellation, closing);
+        callersTime += Clock.Now - leftAt;
+        var lateAt = deadline - callersTime - (Now - lackingSince ?? TimeSpan.Zero);
         for (var failures = 0; ; failures++)
         {
             try
@@ -34,7 +42,7 @@ internal sealed class Follower(Nodes nodes, FeedStart start, Writer filter, Time
             {
                 if (stop.IsCancellationRequested) throw cancellation.IsCancellationRequested ? Dispatcher.Cancelled() : Dispatcher.Closed();
                 nodes.CheckCluster();
-                var late = Clock.Now > deadline;
+                var late = Now > lateAt;
                 if (error is UnreachableException { Stranger: { } stranger } none && (none.Hopeless || late)) throw new WrongClusterException(stranger);
                 if (late) throw new RetryableException($"the time ran out: {error.GetBaseException().Message}", Reason.Deadline);
             }
@@ -73,12 +81,15 @@ internal sealed class Follower(Nodes nodes, FeedStart start, Writer filter, Time
         nodes.CheckCluster();
         var batch = new Batch([.. page.Messages(4).Select(txn => new Transaction(txn))], page.Text(5) ?? throw new InvalidDataException("a page has no cursor"), page.Flag(6));
         start = FeedStart.Cursor(batch.Cursor);
-        if (batch.CaughtUp)
-        {
-            waitMs = QuietWaitMs;
-            EndStream();
-        }
-        behind = waitMs is null;
+        var streamed = behind;
+        (behind, leftAt) = (!batch.CaughtUp, Clock.Now);
+        if (batch.CaughtUp || streamed && Now - streamingSince > LongestPage) lackingSince = null;
+        else if (page.Text(3) is { Length: > 0 }) lackingSince ??= Now;
+        if (behind) return batch;
+        EndStream();
+        // A stream's goal is older than the caller's question.
+        batch = batch with { CaughtUp = !streamed || waitMs is null };
+        waitMs = QuietWaitMs;
         return batch;
     }
 
@@ -93,6 +104,7 @@ internal sealed class Follower(Nodes nodes, FeedStart start, Writer filter, Time
     /// <summary>If the stream has failed for good, the next request for a page tells why.</summary>
     private async Task<Fields> ReadAsync(HttpClient http, ReadOnlyMemory<byte> request, CancellationToken stop)
     {
+        if (stream is null) streamingSince = Now;
         stream ??= await Frames.OpenAsync(http, "Follow", new ByteArrayContent([.. Frames.HeadOf(request), .. request.Span]), stop);
         return await Frames.ReadAsync(stream, stop);
     }

@@ -121,7 +121,7 @@ internal sealed class Link
     {
         lock (gate)
         {
-            heardAtMs = nowMs;
+            contact.Pulse.Beat();
             foreach (var answer in answers.Messages(1))
             {
                 var index = answer.Number(1) ?? throw new InvalidDataException("an answer has no index");
@@ -145,9 +145,10 @@ internal sealed class Link
     {
         lock (gate)
         {
+            if (contact.Pulse.Look()) heardAtMs = nowMs;
             if ((nowMs += TickMs) - heardAtMs > GraceMs)
             {
-                // The others keep their time, since a large call on a slow network may be what these are waiting behind.
+                // The others keep their time, since the node may only be slow.
                 foreach (var (index, (attempt, sentAtMs)) in unanswered)
                 {
                     if (nowMs - Math.Max(sentAtMs, heardAtMs) <= attempt.TimeoutMs + GraceMs) continue;

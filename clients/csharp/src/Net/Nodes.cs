@@ -1,7 +1,7 @@
 namespace Catena.Net;
 
 /// <summary>A client of a node that has just named the cluster. A node of any other cluster would turn its requests away.</summary>
-internal sealed record Contact(Target Target, HttpClient Http);
+internal sealed record Contact(Target Target, HttpClient Http, Pulse Pulse);
 
 /// <summary>Knows the client's cluster and its nodes, and finds one that answers. It never changes its cluster.</summary>
 internal sealed class Nodes
@@ -46,9 +46,10 @@ internal sealed class Nodes
             await Task.WhenAny(LearnAsync(target), Task.Delay(HeadStart, stop));
             if (KnowsPeers) target = await QuickestAsync(Order(last?.Address), ReachAsync, stop);
         }
-        var http = dialer.Open(target, pingTimeout);
+        var pulse = new Pulse();
+        var http = dialer.Open(target, pingTimeout, pulse);
         http.DefaultRequestHeaders.Add("Catena-Cluster", ClusterId);
-        return new(target, http);
+        return new(target, http, pulse);
     }
 
     /// <summary>Asks for the cluster's nodes again, if that is due.</summary>

@@ -12,7 +12,7 @@ from ._changes import Batch, Feed, Start, batch_of, encode_feed
 from ._conditions import Condition
 from ._errors import CatenaError, invalid
 from ._ids import ExpiringId, RequestId, to_id
-from ._input import Bytes, Duration, check_name, check_type, to_list, to_seconds
+from ._input import Bytes, Duration, check_name, check_type, time_left, to_list, to_seconds
 from ._net.dialer import Dialer, Tls, is_forked
 from ._net.directory import Directory
 from ._net.dispatcher import MAX_PATIENCE, Dispatcher
@@ -230,7 +230,7 @@ class AsyncClient:
         self._loop = self._loop or loop
         if loop is not self._loop:
             raise RuntimeError("the client belongs to the event loop that first used it; make one for each")
-        return self._timeout if timeout is None else to_seconds("timeout", timeout)
+        return self._timeout if timeout is None else time_left(timeout)
 
     def _calls(self, timeout: Duration | None) -> Calls:
         return Calls(self._dispatcher, time.monotonic() + self._begin(timeout))

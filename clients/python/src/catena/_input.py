@@ -64,6 +64,12 @@ def to_seconds(what: str, duration: Duration) -> float:
     return seconds
 
 
+def time_left(timeout: Duration) -> float:
+    """What is left of a budget may be nothing. The call then ends as at its deadline, which keeps a write's doubt."""
+    is_spent = timeout <= timedelta() if isinstance(timeout, timedelta) else isinstance(timeout, int | float) and timeout <= 0
+    return 0 if is_spent else to_seconds("timeout", timeout)
+
+
 def to_ms(what: str, duration: Duration) -> int:
     return max(1, math.floor(to_seconds(what, duration) * 1000 + 0.5))
 

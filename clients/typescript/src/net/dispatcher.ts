@@ -202,7 +202,7 @@ export class Dispatcher {
     const { outcome, reason, message, beginAtMs } = result.value;
     if (beginAtMs) request.beginAt = Number(beginAtMs);
     request.inDoubt ||= outcome === pb.Outcome.UNKNOWN;
-    if ((outcome !== pb.Outcome.RETRYABLE && outcome !== pb.Outcome.UNKNOWN) || lasting.includes(reason)) {
+    if ((outcome !== pb.Outcome.RETRYABLE && outcome !== pb.Outcome.UNKNOWN) || lasting.includes(reason) || beginAtMs) {
       this.#fail(call, errorOf(result.value, request.id));
       return;
     }

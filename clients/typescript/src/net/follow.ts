@@ -16,8 +16,8 @@ const deadAfterTicks = 16;
 const retryAfterMs = 50;
 /** A node ends a stream well within this if one of its shards is silent. */
 const soundAfterMs = 15_000;
-/** The gRPC codes of a request that no node would take: invalid, denied and unimplemented. */
-const hopelessCodes = ["3", "7", "12"];
+/** The gRPC codes of a request that no node would take: invalid and denied. */
+const hopelessCodes = ["3", "7"];
 
 /** Returns the first field with that number in a message. */
 function fieldOf(message: Uint8Array | undefined, wanted: number): Uint8Array | undefined {
@@ -35,10 +35,7 @@ function failureOf(headers: IncomingHttpHeaders): Error {
   const detail = fieldOf(fieldOf(status, detailsOfStatus), valueOfAny);
   if (detail) return errorOf(fromBinary(pb.ChangesResponseSchema, detail), undefined);
   const message = unescape(String(headers["grpc-message"] ?? `the stream ended with the status ${String(headers[":status"])}`));
-  // A release without the feed has no such path.
-  return hopelessCodes.includes(String(headers["grpc-status"])) || Number(headers[":status"]) === 404
-    ? invalid(message)
-    : new Error(message);
+  return hopelessCodes.includes(String(headers["grpc-status"])) ? invalid(message) : new Error(message);
 }
 
 /**
@@ -67,6 +64,12 @@ class Barrier {
   }
 }
 
+/** Makes one of the responses that have gathered, or a caller that takes a while for each would fall ever further behind. */
+function joined(responses: pb.ChangesResponse[]): pb.ChangesResponse[] {
+  const [last, transactions] = [responses.at(-1), responses.flatMap((response) => response.transactions)];
+  return last && transactions.length > 0 ? [{ ...last, transactions }] : responses;
+}
+
 /** Yields the responses of one stream, and throws what ends it. Once the caller has caught up, an empty one from before its question has not. */
 async function* responsesOf(contact: Contact, request: pb.ChangesRequest, signal: AbortSignal, hasCaughtUp: () => boolean) {
   const stream = contact.session.request(
@@ -92,14 +95,17 @@ async function* responsesOf(contact: Contact, request: pb.ChangesRequest, signal
   }, tickMs).unref();
   try {
     const frames = new FrameReader();
-    let [taken, handedOver] = [0, false];
+    let [taken, opened, handedOver] = [0, false, false];
     let barrier: Barrier | undefined;
     for await (const chunk of stream as AsyncIterable<Buffer>) {
       if (Number(ending[":status"]) !== 200) break;
       silent = undefined;
       taken += chunk.length;
-      for (const message of frames.read(chunk)) {
-        const response = fromBinary(pb.ChangesResponseSchema, message);
+      const arrived = frames.read(chunk).map((message) => fromBinary(pb.ChangesResponseSchema, message));
+      // The stream's first response has only its start.
+      const start = opened ? [] : arrived.splice(0, 1);
+      opened ||= start.length > 0;
+      for (const response of start.concat(joined(arrived))) {
         const isEmpty = response.transactions.length === 0;
         if (isEmpty && handedOver && hasCaughtUp())
           response.caughtUp &&= (barrier ??= new Barrier(stream, () => taken)).isBefore(taken - chunk.length);
@@ -137,6 +143,7 @@ export async function* follow(directory: Directory, request: pb.ChangesRequest, 
         let openedAt: number | undefined;
         for await (const response of responsesOf(contact, request, signal, () => caughtUp)) {
           checkCluster();
+          directory.refresh(contact);
           request.from = { case: "cursor", value: response.cursor };
           // The first response of a stream from a cursor says nothing of the shards.
           if (openedAt === undefined) openedAt = now();

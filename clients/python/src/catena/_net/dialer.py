@@ -141,11 +141,10 @@ def _failing_as(target: Target) -> Iterator[None]:
 
 class Channel(NamedTuple):
     calls: grpc.aio.Channel
-    tunnel: Tunnel | None
+    tunnel: Tunnel
 
     async def close(self) -> None:
-        if self.tunnel:
-            self.tunnel.close()
+        self.tunnel.close()
         await self.calls.close()
 
 
@@ -173,18 +172,17 @@ class Dialer:
 
     async def open(self, target: Target, ping_timeout: float | None) -> Channel:
         """Returns once the channel is connected, so that no call is in doubt for want of a connection."""
-        options: list[tuple[str, object]] = [*_CHANNEL_OPTIONS]
+        options: list[tuple[str, object]] = [*_CHANNEL_OPTIONS, ("grpc.default_authority", target.address)]
+        options.append(("grpc.http2_scheme", "https" if self._files else "http"))
         if ping_timeout:
             options += [("grpc.keepalive_time_ms", 2000), ("grpc.http2.max_pings_without_data", 0)]
             options += [(name, int(1000 * ping_timeout)) for name in ("grpc.keepalive_timeout_ms", "grpc.http2.ping_timeout_ms")]
         with _failing_as(target):
             async with AsyncExitStack() as undo, asyncio.timeout(_TIMEOUT):
-                place, tunnel = target.place, None
-                if self._files:
-                    tunnel = Tunnel(await self._connect(target, _HTTP2))
-                    undo.callback(tunnel.close)
-                    place, through = await tunnel.listen()
-                    options += [*through, ("grpc.default_authority", target.address)]
+                tunnel = Tunnel(await self._connect(target, _HTTP2))
+                undo.callback(tunnel.close)
+                place, through = await tunnel.listen()
+                options += through
                 _grpc_users.add(os.getpid())
                 channel = await undo.enter_async_context(grpc.aio.insecure_channel(place, options))
                 while (state := channel.get_state(try_to_connect=True)) != grpc.ChannelConnectivity.READY:

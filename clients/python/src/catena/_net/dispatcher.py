@@ -180,7 +180,7 @@ class Dispatcher:
         error = error_of(answer.failure)
         call.request.offer = answer.failure.begin_at_ms
         call.request.in_doubt |= isinstance(error, Unknown)
-        if not isinstance(error, Retryable | Unknown) or error.reason in _LASTING:
+        if not isinstance(error, Retryable | Unknown) or error.reason in _LASTING or call.request.offer:
             return self._end(call, error)
         now, timed_out = time.monotonic(), error.reason == "DEADLINE"
         if timed_out:

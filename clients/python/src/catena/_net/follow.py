@@ -1,6 +1,7 @@
-"""Fetches the change feed. Once it has caught up, each page is asked for when it is wanted, so an empty one is fresh."""
+"""Fetches the change feed. While it is caught up, each page is asked for when it is wanted, so an empty one is fresh."""
 
 import asyncio
+import math
 import time
 from copy import copy
 
@@ -19,7 +20,7 @@ _WAIT_MS = 1000
 # A node may work on a page for so many seconds, as on a long way with nothing wanted on it. Pings show that it is alive.
 _LONGEST_PAGE = 13
 # No node would take a request that has got one of these.
-_HOPELESS = (grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNIMPLEMENTED)
+_HOPELESS = (grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED)
 _DETAILS_OF_STATUS = 3
 _CODING = (pb.ChangesRequest.SerializeToString, pb.ChangesResponse.FromString)
 
@@ -44,22 +45,34 @@ class Follower:
         # A page has caught up only with its own request, so beside quick writers none would. A stream keeps its goal.
         self._behind = False
         self._stream: grpc.aio.UnaryStreamCall | None = None
+        self._streaming_since = 0.0
+        # It is set from a page that was cut short until all shards are known to answer. A stream ends if one does not.
+        self._lacking_since = math.inf
+        self._callers_time, self._left_at = 0.0, time.monotonic()
         request.wait_ms = 0
 
     async def next_page(self, timeout: float) -> pb.ChangesResponse:
-        deadline, failures = time.monotonic() + timeout, 0
+        self._callers_time += time.monotonic() - self._left_at
+        asked_at, failures = self._now(), 0
         while True:
             try:
-                return await self._fetch(min(self._patience * 2 ** min(failures, 10), MAX_PATIENCE))
+                page = await self._fetch(min(self._patience * 2 ** min(failures, 10), MAX_PATIENCE))
             except (ConnectionError, Retryable) as error:
                 self._check_cluster()
                 if isinstance(error, Unreachable) and error.hopeless and error.stranger:
                     raise error.stranger from None
-                if time.monotonic() > deadline:
+                if self._now() - min(asked_at, self._lacking_since) > timeout:
                     raise Retryable(f"the time ran out: {error}", reason="DEADLINE") from error
+            else:
+                self._left_at = time.monotonic()
+                return page
             await self.aclose()
             await asyncio.sleep(pause_after(failures))
             failures += 1
+
+    def _now(self) -> float:
+        """This clock stands still while the caller has a page in hand."""
+        return time.monotonic() - self._callers_time
 
     async def aclose(self) -> None:
         self._end_stream()
@@ -71,13 +84,19 @@ class Follower:
         contact = self._contact = self._contact or await self._directory.connect(self._last, ping_timeout=patience)
         self._directory.refresh(contact)
         self._check_cluster()
-        page = await (self._read if self._behind else self._ask)(contact, _LONGEST_PAGE + patience)
+        streamed = self._behind
+        page = await (self._read if streamed else self._ask)(contact, _LONGEST_PAGE + patience)
         self._check_cluster()
-        self._request.cursor = page.cursor
+        self._request.cursor, self._behind = page.cursor, not page.caught_up
+        if page.caught_up or (streamed and self._now() - self._streaming_since > _LONGEST_PAGE):
+            self._lacking_since = math.inf
+        elif page.message:
+            self._lacking_since = min(self._lacking_since, self._now())
         if page.caught_up:
-            self._request.wait_ms = _WAIT_MS
             self._end_stream()
-        self._behind = not self._request.wait_ms
+            # A stream's goal is older than the caller's question.
+            page.caught_up = not (streamed and self._request.wait_ms)
+            self._request.wait_ms = _WAIT_MS
         return page
 
     async def _ask(self, contact: Contact, timeout: float) -> pb.ChangesResponse:
@@ -92,7 +111,7 @@ class Follower:
         """If the stream has failed for good, the next request for a page tells why."""
         if self._stream is None:
             follow = contact.channel.calls.unary_stream("/catena.v1.Catena/Follow", *_CODING)
-            self._stream = follow(copy(self._request), metadata=contact.metadata)
+            self._stream, self._streaming_since = follow(copy(self._request), metadata=contact.metadata), self._now()
         try:
             page = await asyncio.wait_for(self._stream.read(), timeout)
         except grpc.aio.AioRpcError as error:

@@ -78,7 +78,6 @@ class Link(Generic[T]):
         why = "the stream has ended"
         try:
             while (message := await self._stream.read()) is not grpc.aio.EOF and not self._over:
-                self._heard_at = self._now
                 for answer in message.answers:
                     if attempt := self._unanswered.pop(answer.index, None):
                         self._answered(attempt[0], answer)
@@ -89,12 +88,15 @@ class Link(Generic[T]):
             await self.contact.channel.close()
 
     async def _watch(self) -> None:
-        """A node that has lost power sends neither an answer nor a reset."""
+        """A node that has lost power sends nothing, not even a reset. A live one acknowledges each part of a large call."""
+        tunnel, heard = self.contact.channel.tunnel, 0
         while not self._over:
             await asyncio.sleep(_TICK)
+            if tunnel.heard != heard:
+                heard, self._heard_at = tunnel.heard, self._now
             self._now += _TICK
             if self._now - self._heard_at > _GRACE and (overdue := self._overdue()):
-                # The others keep their time, since a large call on a slow network may be what these are waiting behind.
+                # The others keep their time, since the node may only be slow.
                 self.retired = True
                 self._give_up(overdue, "the node has gone silent")
             if self.retired and not self._unanswered:

@@ -1,6 +1,6 @@
-"""Carries a gRPC channel over a TLS connection that Python has made.
+"""Carries a gRPC channel over a connection that Python has made.
 
-gRPC's own TLS does not show the server's certificate, so it cannot check the role. Nor does it trust a CA that is no root.
+gRPC shows neither the server's certificate, whose role must be checked, nor the bytes of a message that is still on its way.
 """
 
 import asyncio
@@ -10,14 +10,6 @@ from contextlib import suppress
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 
-async def _copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
-    with suppress(OSError):
-        while data := await source.read(1 << 20):
-            sink.write(data)
-            await sink.drain()
-    sink.close()
-
-
 class Tunnel:
     """A port on the loopback. Only one caller gets through, and it must know the secret, since it acts with our certificate.
 
@@ -25,6 +17,8 @@ class Tunnel:
     """
 
     def __init__(self, node: Connection) -> None:
+        # The bytes that have come from the node.
+        self.heard = 0
         self._node: Connection | None = node
         self._writers = {node[1]}
         self._secret = secrets.token_hex()
@@ -34,7 +28,7 @@ class Tunnel:
         """Returns the address and the options of the channel."""
         self._server = await asyncio.start_server(self._serve, "127.0.0.1", 0)
         port = self._server.sockets[0].getsockname()[1]
-        return f"127.0.0.1:{port}", [("grpc.http_connect_server", self._secret), ("grpc.http2_scheme", "https")]
+        return f"127.0.0.1:{port}", [("grpc.http_connect_server", self._secret)]
 
     def close(self) -> None:
         if self._server:
@@ -50,6 +44,14 @@ class Tunnel:
             if secrets.compare_digest(head[: len(wanted)], wanted) and (node := self._node):
                 self._node = None
                 writer.write(b"HTTP/1.0 200 OK\r\n\r\n")
-                await asyncio.gather(_copy(reader, node[1]), _copy(node[0], writer))
+                await asyncio.gather(self._copy(reader, node[1], heard=False), self._copy(node[0], writer, heard=True))
         self._writers.remove(writer)
         writer.close()
+
+    async def _copy(self, source: asyncio.StreamReader, sink: asyncio.StreamWriter, *, heard: bool) -> None:
+        with suppress(OSError):
+            while data := await source.read(1 << 20):
+                self.heard += len(data) if heard else 0
+                sink.write(data)
+                await sink.drain()
+        sink.close()
