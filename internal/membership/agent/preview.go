@@ -69,7 +69,8 @@ func (a *ahead) merge(m *cluster.Map, changed []*cluster.Config, previews []*clu
 	maps.DeleteFunc(a.nodes, func(_ cluster.NodeName, n previewedNode) bool { return n.version <= version })
 	changed = slices.DeleteFunc(changed, func(c *cluster.Config) bool { return a.shards[c.Shard].version > 0 })
 	for _, p := range previews {
-		if p.Version > version {
+		// One that gives no view cannot be acted on, so its shards are left to the map.
+		if p.Version > version && (m != nil || len(p.Nodes) > 0) {
 			changed = append(changed, a.take(p)...)
 		}
 	}

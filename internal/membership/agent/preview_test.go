@@ -50,3 +50,23 @@ func TestPreviewsInAnyOrderNeverTakeAShardBack(t *testing.T) {
 		}
 	}
 }
+
+// The service has yet to record a node that takes a removed one's name, so its first preview can name no node.
+func TestAPreviewThatGivesNoViewHidesNothingOfTheMap(t *testing.T) {
+	settings, seal := cluster.Settings{Shards: 1}, &cluster.Config{Epoch: 2}
+	var a ahead
+	var m *cluster.Map
+	var given cluster.Epoch
+	merge := func(changed []*cluster.Config, previews ...*cluster.Delta) {
+		if view, configs := a.merge(m, changed, previews); view != nil && len(configs) > 0 {
+			given = configs[len(configs)-1].Epoch
+		}
+	}
+	merge(nil, &cluster.Delta{Version: 55, Settings: settings, Shards: []*cluster.Config{seal}})
+	m = m.With(&cluster.Delta{Version: 53, Settings: settings, Shards: []*cluster.Config{seal}})
+	merge([]*cluster.Config{seal})
+	m = m.With(&cluster.Delta{Version: 56, Settings: settings})
+	if merge(nil); given != seal.Epoch {
+		t.Errorf("the node has been given epoch %d", given)
+	}
+}
