@@ -84,6 +84,9 @@ func checkCaughtUp(m *cluster.Map, self cluster.Peer, reports []cluster.Report) 
 		held[r.Shard] = !r.Erased
 	}
 	for _, c := range m.Shards {
+		if c == nil {
+			return errors.New("the node has only a part of the map")
+		}
 		i := c.Index(self)
 		if i >= len(c.FullMembers()) || i < 0 && held[c.Shard] && !c.Whole(m.Settings.Replicas) {
 			return fmt.Errorf("the node has yet to catch up with shard %d", c.Shard)

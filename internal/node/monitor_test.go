@@ -24,4 +24,7 @@ func TestANodeHasCaughtUpOnceNoChainLacksItsCopy(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+	if checkCaughtUp(&cluster.Map{Shards: []*cluster.Config{nil}}, self, nil) == nil {
+		t.Error("a node has caught up with a shard that it knows nothing of")
+	}
 }
