@@ -159,6 +159,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [ceding-and-backlog](ceding-and-backlog.md) | Why a promotion writes into the old cluster's logs, and why an archive's backlog is held |
 | [refills-and-imports](refills-and-imports.md) | What a refill, an import and a copy must bring |
 | [a-loss-in-a-whole-export](a-loss-in-a-whole-export.md) | Why a whole export's loss goes to every shard. *Superseded* |
+| [check-before-the-first-change](check-before-the-first-change.md) | When a promotion closes, which commands are too old, and what an import refuses |
 | [import](import.md) | An import that replaces nothing |
 | [freeze](freeze.md) | Stopping a cluster's writes |
 | [retiring](retiring.md) | Retiring a cluster |

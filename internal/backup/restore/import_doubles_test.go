@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"example.com/catena"
+	"example.com/catena/internal/check/knownbug"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
@@ -78,4 +80,15 @@ func TestAnImportRefusesWhatWouldExistTwice(t *testing.T) {
 		}
 	}
 	s.run("import", export(old, "--partition", "wide"))
+
+	t.Run("into a partition that has given its only key away", func(t *testing.T) {
+		s.commit(catena.NewTxn("bob").Put("sword", nil))
+		file := export(s, "--partition", "bob")
+		s.commit(catena.NewTxn("bob").Delete("sword").In("alice").Put("sword", nil))
+		var broken error
+		if _, code := s.command("", io.Discard, "import", file); code == 0 {
+			broken = errors.New("the import has brought the sword back")
+		}
+		knownbug.Shows(t, "an import takes a partition that has lost all its keys for one that never had them", broken)
+	})
 }
