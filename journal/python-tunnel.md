@@ -19,7 +19,8 @@ At first only TLS took this way. Then a tester showed that a large call on a slo
 |---|---|---|
 | Python with TLS | 15,559, 13,668, 14,748 | 14,154, 14,768, 13,250 |
 | Python without, before it had the tunnel | 16,478, 16,379, 14,275 | 13,333, 14,226, 13,681 |
+| Python without, on a later run with the tunnel | 14,537, 15,680, 14,410 | 12,458, 14,466, 15,785 |
 | C# | 41,960, 35,045, 34,795 | 30,310, 48,612, 40,050 |
 | TypeScript, one run of 10 s | 19,483 | 23,176 |
 
-Python without TLS was slower in each pair, by 4 to 19%. A commit now makes one more coroutine, and asks three times for the ID of its process. A program that blocks its event loop now also holds up gRPC's pings, so a feed may have to connect again.
+Python without TLS was slower in five pairs of six, by up to 19%. A commit now makes one more coroutine, and asks three times for the ID of its process. A program that blocks its event loop now also holds up gRPC's pings, so a feed may have to connect again.
