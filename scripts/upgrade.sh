@@ -3,7 +3,7 @@
 #
 #   scripts/upgrade.sh COMMIT|PROGRAM [PART...]
 #
-# The older program must know level 2, as release 0.7.0 (commit 3db67af6) does.
+# The older program must be release 0.8.0 (commit 9dbf2c86) or later.
 #
 # The parts, all by default:
 #   plain   under Kestrel's shape of load, node by node: forward, half way back, forward, `catena upgrade`

@@ -19,7 +19,7 @@ func TestTwoProgramsShareChainsAndSnapshots(t *testing.T) {
 	testcluster.Parallel(t)
 	c, s := olderCluster(t, allOlder)
 	partitions, newer := testcluster.PartitionsByShard("realm", c.Settings().Shards), testcluster.Binary(t)
-	rounds, ledOther := 0, map[string]bool{}
+	rounds, ledOther, thaw := 0, map[string]bool{}, func() { s.okWithOlder("thaw") }
 	round := func() {
 		t.Helper()
 		s.must(c.WaitWhole(s.ctx))
@@ -36,7 +36,7 @@ func TestTwoProgramsShareChainsAndSnapshots(t *testing.T) {
 		}
 		s.ok("freeze")
 		s.okWithOlder("verify")
-		s.okWithOlder("thaw")
+		thaw()
 		s.ok("verify")
 	}
 	copyTo := func(node *testcluster.Process) {
@@ -80,6 +80,7 @@ func TestTwoProgramsShareChainsAndSnapshots(t *testing.T) {
 	backup, later, backedUp := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "later"), rounds
 	s.ok("backup", backup)
 	s.prints(atHighestLevel, "upgrade")
+	thaw = func() { s.olderIsRefused("thaw"); s.ok("thaw") }
 	round()
 	copyTo(odd)
 	round()

@@ -19,7 +19,7 @@ import (
 )
 
 // scripts/upgrade.sh runs these tests.
-var older = flag.String("older", "", "a catena program of release 0.7.0 or later that does not know this build's highest level")
+var older = flag.String("older", "", "a catena program of release 0.8.0 or later that does not know this build's highest level")
 
 // olderCluster starts a cluster in which the chosen processes run the older program.
 func olderCluster(t *testing.T, chosen func(name string) bool) (*testcluster.Cluster, shell) {
@@ -40,16 +40,29 @@ func olderCluster(t *testing.T, chosen func(name string) bool) (*testcluster.Clu
 
 func allOlder(string) bool { return true }
 
+func (s shell) runOlder(args ...string) (out, messages string, err error) {
+	cmd := s.command(args...)
+	var stderr strings.Builder
+	cmd.Path, cmd.Stderr = *older, &stderr
+	stdout, err := cmd.Output()
+	return string(stdout), stderr.String(), err
+}
+
 func (s shell) okWithOlder(args ...string) string {
 	s.Helper()
-	cmd := s.command(args...)
-	var messages strings.Builder
-	cmd.Path, cmd.Stderr = *older, &messages
-	out, err := cmd.Output()
+	out, messages, err := s.runOlder(args...)
 	if err != nil {
-		s.Fatalf("the older %q: %v: %s", args, err, &messages)
+		s.Fatalf("the older %q: %v: %s", args, err, messages)
 	}
-	return string(out)
+	return out
+}
+
+// olderIsRefused is for an operator's command in a cluster whose level the older program does not know.
+func (s shell) olderIsRefused(args ...string) {
+	s.Helper()
+	if _, messages, err := s.runOlder(args...); err == nil || !strings.Contains(messages, "too old for the cluster") {
+		s.Fatalf("the older %q was not refused: %v: %s", args, err, messages)
+	}
 }
 
 func (s shell) restartWith(program string, p *testcluster.Process) {
@@ -104,10 +117,11 @@ func TestTwoProgramsOlderOnesHoldAnUpgradeUpAndAreRefusedAfterIt(t *testing.T) {
 	s.renew(c, node, member)
 	s.prints(atHighestLevel, "upgrade")
 
+	s.olderIsRefused("freeze")
 	if got := s.okWithOlder("add", "realm", "gold", "5", "--id", "first") + s.okWithOlder("add", "realm", "gold", "1"); got != "5\n6\n" {
 		t.Errorf("the older command printed %q", got)
 	}
-	for _, command := range []string{"status", "wait", "freeze", "thaw", "verify"} {
+	for _, command := range []string{"status", "wait", "verify"} {
 		s.okWithOlder(command)
 	}
 }
@@ -183,7 +197,10 @@ func TestTwoProgramsRestoreEachOthersBackups(t *testing.T) {
 				source.ok("put", "realm", "save", strings.Repeat("s", 50_000))
 				dir := filepath.Join(t.TempDir(), "backup")
 				run[byOlder](source, "backup", dir)
-				run[byOlder](target, "restore", dir)
+				if fromOlder && byOlder {
+					target.olderIsRefused("restore", dir)
+				}
+				run[byOlder && !fromOlder](target, "restore", dir)
 				target.prints("5\n", "add", "realm", "gold", "5", "--id", "first")
 				if got, want := target.export(), source.export(); got != want {
 					t.Errorf("the restored keys are %.200q, want %.200q", got, want)

@@ -47,8 +47,8 @@ func (l Levels) Join(other Levels) Levels {
 func (l Levels) Covers(other Levels) bool { return l.Join(other) == l }
 
 // ErrTooOld is part of each refusal to run beside older programs below Lowest.
-var ErrTooOld = errors.New("to upgrade node by node, first run release 0.7.0 on every node and member, and then `catena upgrade`; " +
-	"or stop them all, and start them all with the new program")
+var ErrTooOld = errors.New("to upgrade node by node, first run release 0.7.0 on every node and member, and then `catena upgrade`, " +
+	"and then release 0.8.0; or stop them all, and start them all with the new program")
 
 // ErrLevel is part of each error of Allows.
 var ErrLevel = errors.New("run the new program on every node and member, and then `catena upgrade`")
