@@ -2,7 +2,7 @@
 
 [The changelog](../CHANGELOG.md) has a summary of each, and the steps of its upgrade. These are the full lists of changes and formats, as they were written then.
 
-## After 0.7.0
+## 0.8.0
 
 Fixes marked (3) need `catena upgrade`, which gives level 3.
 
