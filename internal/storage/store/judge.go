@@ -63,7 +63,7 @@ func (x *callExecution) shardState() ids.State {
 	m := &x.overlay.Meta
 	return ids.State{
 		Time: x.shardTime(), Clock: x.clock, Edge: m.Horizon.Edge, Window: ids.Millis(x.now.Window.Milliseconds()),
-		Earliest: m.EarliestAt(x.header.Level), Frozen: m.Origin.Frozen, Unchecked: x.isUnchecked(m), Unsure: m.Unsure(),
+		Earliest: m.EarliestAt(x.header.Level), Frozen: m.Origin.Frozen, Unchecked: x.uncheckedBefore(m), Unsure: m.Unsure(),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn"
@@ -239,4 +240,15 @@ func TestAGuestRefusesACallWhoseTraceHasGone(t *testing.T) {
 	if offer := wire.BeginAt(b.home.replies[b.home.tags]); offer != b.home.clock.Wall.UnixMilli() {
 		t.Errorf("a first attempt is offered the beginning %d", offer)
 	}
+}
+
+func TestAnUndatedNameOfRelease08EndsInItsGuestAfterTheUpgrade(t *testing.T) {
+	b := newBranches(t)
+	b.home.clock.Level, b.undated = release.Level3, true
+	b.pays(wire.Applied, "the undated use", time.Minute)
+	endless := record.NamedTrace(cross.Life{Began: b.home.clock.Wall.UnixMilli()})
+	b.guest.commitRecords(&record.NamedID{Partition: []byte("guest"), Name: record.HomeTraceName([]byte("p"), []byte("order")), Verdict: endless})
+	b.home.clock.Level, b.undated = release.Highest, false
+	b.sweepAfter(2 * time.Minute)
+	b.pays(wire.Applied, "a new call", time.Minute)
 }

@@ -90,9 +90,12 @@ func (x *execution) lossSince(since ids.Millis, era cluster.Era) record.Record {
 	return &l
 }
 
-// isUnchecked reports whether calls must wait for a check.
-func (s *Shard) isUnchecked(state *record.Meta) bool {
-	return state.Lost.Before != 0 && state.Lost != s.overlay.checked
+// uncheckedBefore returns the time of a loss that calls must wait for, or zero.
+func (s *Shard) uncheckedBefore(state *record.Meta) ids.Millis {
+	if state.Lost == s.overlay.checked {
+		return 0
+	}
+	return state.Lost.Before
 }
 
 var (
@@ -103,7 +106,7 @@ var (
 
 // RequireChecked is for a head that is to give a cut or a range.
 func (s *Shard) RequireChecked() error {
-	if !s.applied.LacksLoss(s.lostIn) && !s.isUnchecked(s.newestMeta()) || s.Access().LacksRestore() {
+	if !s.applied.LacksLoss(s.lostIn) && s.uncheckedBefore(s.newestMeta()) == 0 || s.Access().LacksRestore() {
 		return nil
 	}
 	s.overlay.checkWanted = true
@@ -122,7 +125,7 @@ func (s *Shard) Check() record.Check {
 	m, access := &s.applied, s.Access()
 	c := record.Check{Shard: s.ID, Owners: s.ownersIn(m), Lost: m.Lost, Time: m.Time}
 	// Below level 3 no record ends the state, so each head checks for itself.
-	c.Due = m.LacksLoss(s.lostIn) || s.isUnchecked(m) || m.Lost.Before != 0 && m.Level >= release.Level3
+	c.Due = m.LacksLoss(s.lostIn) || s.uncheckedBefore(m) != 0 || m.Lost.Before != 0 && m.Level >= release.Level3
 	c.Open = !m.LacksLoss(s.lostIn) && s.takesCheck(m)
 	c.Refillable = m.Origin.Stage == record.Empty && (access.IsFrozen() || !s.overlay.checkWanted)
 	return c
@@ -136,12 +139,15 @@ func (x *recordExecution) admitEndOfCheck(e *record.EndOfCheck) (done bool, _ er
 	state := &x.overlay.Meta
 	if state.Lost != e.Lost || x.hasNewLoss() || !x.takesCheck(state) {
 		return false, errors.New("the shard has changed during the check")
+	} else if e.Gap && x.now.Doubt-x.now.Lead > ids.MaxAhead {
+		// A gap keeps the loss's time for good, and either clock may be the wrong one.
+		return false, errors.New("the head's clock is not known to be within a minute of the members'")
 	}
 	x.raiseEdge(e.Edge)
 	// The remnants that were lost would have raised it as they ended.
 	if x.leaveBehind(min(x.shardTime(), x.now.latest()) + ids.MostAhead); x.header.Level >= release.Level3 {
 		if x.logAs(&record.Loss{Era: e.Lost.Era}, 0); e.Gap {
-			x.inheritLoss(e.Lost.Before)
+			x.inheritLoss(min(e.Lost.Before, x.now.latest()))
 		}
 	} else {
 		x.overlay.checked = e.Lost

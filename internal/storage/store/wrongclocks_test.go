@@ -1,12 +1,14 @@
 package store
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/check/knownbug"
 	"example.com/catena/internal/storage/cross"
 	"example.com/catena/internal/storage/store/ids"
 	"example.com/catena/internal/storage/store/record"
@@ -23,21 +25,55 @@ func TestASlowMemberLetsNoCallPassACheckOrItsGap(t *testing.T) {
 	b.tellOfLoss()
 	b.resolves(wire.Retryable, unnamed, 0)
 	job := b.home.Check()
-	later := cross.Hold{Label: cross.LabelOf(commitAt(startClock.Wall, 1), [][]byte{[]byte("p")}), Age: cross.Age(b.home.clock.Wall.Add(behind).UnixNano())}
+	later := cross.Hold{Label: cross.LabelOf(commitAt(startClock.Wall, 1), [][]byte{[]byte("p")}), Age: cross.Age(b.home.clock.Wall.UnixNano())}
 	if held := record.PartOf(&later); !held.MayBeLost(job.Homes()) {
-		t.Error("the check does not wait for a hold with a later time")
+		t.Error("the check does not wait for a hold from just before the loss")
 	}
+	b.home.clock.Doubt = 0
 	b.home.commitRecords(job.End(true))
 	b.pays(wire.TooOld, "its retry behind a gap", unnamed)
 }
 
-func TestACallWaitsForTheCheckHoweverLateItBegan(t *testing.T) {
+func TestANewExpiringIDPassesACheckOnlyOnceThatHasTakenAMinute(t *testing.T) {
 	b := newBranches(t)
 	b.tellOfLoss()
-	b.wait(time.Hour)
-	resolve := commitAt(b.home.clock.Wall, 1)
-	resolve.Kind = wire.KindResolve
-	b.home.answersWith(wire.Retryable, "a resolve", resolve)
+	update := commitAt(b.home.clock.Wall.Add(61*time.Second), 1, add("gold", 1))
+	update.Kind = wire.KindUpdate
+	b.wait(30 * time.Second)
+	b.home.answersWith(wire.Retryable, "an update from a fast clock", update)
+	b.wait(31 * time.Second)
+	b.home.answersWith(wire.Applied, "an update after the minute", update)
+}
+
+func TestAFastHeadThatNobodyOutvotesLeavesNoGapInTheFuture(t *testing.T) {
+	const day = 24 * time.Hour
+	b := newBranches(t)
+	right := b.home.clock.Wall
+	b.home.clock.Wall, b.home.clock.Doubt = right.Add(day), day
+	b.tellOfLoss()
+	end := new(b.home.Check()).End(true)
+	if _, err := b.home.ExecuteRecord(end, b.home.now()); err == nil {
+		t.Fatal("the check ends while the clocks disagree")
+	}
+	b.home.clock.Wall, b.home.clock.Doubt = right, 0
+	b.home.commitRecords(end)
+	b.pays(wire.Applied, "a new call", 0)
+}
+
+func TestAFastHeadThatNobodyOutvotesKeepsNoNameForLonger(t *testing.T) {
+	const day, keep = 24 * time.Hour, 2 * time.Second
+	r := openReplica(t, newEnv(t, vfs.NewMem(), 8<<20), "shard")
+	first, right := namedAt(r, keep), r.clock
+	r.clock.Wall, r.clock.Doubt = right.Wall.Add(day), day
+	r.outcome(first)
+	r.clock = right
+	r.wait(2 * keep)
+	r.sweepAll()
+	var broken error
+	if r.outcome(namedAt(r, keep)).Replay {
+		broken = errors.New("a new call after the end gets a replay")
+	}
+	knownbug.Shows(t, "a fast head that hears only one member keeps names for longer", broken)
 }
 
 func TestAPastLeapOfTheClocksBarsNoNewCallAfterAGap(t *testing.T) {

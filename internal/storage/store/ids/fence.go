@@ -52,6 +52,8 @@ type Stamp struct {
 	Keep  Millis
 	// Dated says that the call told when it began, and AfterUndated that an earlier one with the name may not have.
 	Dated, AfterUndated bool
+	// TracesEnd is set for an undated call with guests and a keep, once no guest can run release 0.8.0: see LegacyErasure.
+	TracesEnd bool
 	// SureFrom is for a cancellation in a shard that is unsure after a loss. It is true only of the calls that began from then on, and so for Never of none.
 	SureFrom Millis
 }

@@ -26,8 +26,8 @@ type State struct {
 	// Earliest is past the fence of every remnant that the shard has dropped, or has been given with an end.
 	Earliest Millis
 	Frozen   bool
-	// Unchecked says that the shard has yet to learn what its guests have applied, after a forced recovery.
-	Unchecked bool
+	// Unchecked is the time of a forced recovery after which the shard has yet to learn what its guests have applied, or zero.
+	Unchecked Millis
 	// Unsure is the time of one after which it could not learn all of that, or zero.
 	Unsure Millis
 
@@ -115,7 +115,8 @@ func Judge(c *Call, s *State) Ruling {
 	case c.Kind == wire.KindPeek:
 		return Ruling{Answer: NoOutcome}
 	case !c.ReliesOnGuests():
-	case s.Unchecked:
+	// An expiring ID tells that its call is new, so a check that takes long stops none.
+	case s.Unchecked != 0 && (c.Named || min(c.Began, s.Time) <= s.Unchecked+MostAhead):
 		return Ruling{Answer: Wait}
 	case s.Trace.Bars(c, Past{Erased: s.Remnant.Erased}):
 		return Ruling{Answer: MayBeLost}
@@ -172,7 +173,7 @@ func judgeRepeat(c *Call, s *State) (ruling Ruling) {
 	}
 	// A loss can bring back a refusal whose name has since been used again, with guests.
 	switch hides := o.Refused && c.Named && c.ReliesOnGuests(); {
-	case hides && s.Unchecked:
+	case hides && s.Unchecked != 0:
 		return Ruling{Answer: Wait}
 	case hides && s.Trace.Bars(c, Past{s.Remnant.Erased, fence}):
 		ruling.Answer = MayBeLost

@@ -31,13 +31,7 @@ func (c *Check) Since() ids.Millis { return max(c.Lost.Since, WholeHistory) }
 
 // Homes returns the partitions whose commits the job must learn of.
 func (c *Check) Homes() *changes.Homes {
-	// The shard begins no commit with guests until the job has ended, so any of their holds may be of a lost one, whatever its time.
-	before := ids.Never
-	if c.IsOfLevel2() {
-		// There an earlier job may have let the calls go on.
-		before = c.Lost.Before + ids.MostAhead
-	}
-	return &changes.Homes{Ranges: c.Owners.RangesOf(c.Shard, cluster.AllHashes), Before: int64(before)}
+	return &changes.Homes{Ranges: c.Owners.RangesOf(c.Shard, cluster.AllHashes), Before: int64(c.Lost.Before + ids.MostAhead)}
 }
 
 // IsOfLevel2 reports whether that level has noted the loss. The shard then stays unsure, whatever the job finds.

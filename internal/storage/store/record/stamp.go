@@ -8,7 +8,10 @@ import (
 // AppendStamp encodes a stamp for AppendFullVerdict.
 func AppendStamp(b []byte, s *ids.Stamp) []byte {
 	b = appendUvarints(b, uint64(s.Made), uint64(s.Fence.Gone), uint64(s.Keep))
-	if b = wire.AppendBool(wire.AppendBool(b, s.Dated), s.AfterUndated); s.Fence.From <= s.Fence.Gone {
+	if b = wire.AppendBool(wire.AppendBool(b, s.Dated), s.AfterUndated); s.TracesEnd {
+		// Release 0.8.0 ignores what follows the From.
+		return wire.AppendBool(appendUvarints(b, uint64(s.SureFrom), uint64(s.Fence.From)), true)
+	} else if s.Fence.From <= s.Fence.Gone {
 		return appendUnlessZero(b, uint64(s.SureFrom))
 	}
 	// Release 0.7.0 ignores what follows the SureFrom.
@@ -26,7 +29,7 @@ func StampIn(verdict []byte) ids.Stamp {
 	if d.More() {
 		s.Fence.From = decodeMillis(&d)
 	}
-	if d.Err() != nil || s.Keep > ids.Millis(wire.MaxDeadline) {
+	if s.TracesEnd = d.More() && d.Bool(); d.Err() != nil || s.Keep > ids.Millis(wire.MaxDeadline) {
 		return ids.Stamp{}
 	}
 	return s
