@@ -36,7 +36,7 @@ Adopting every part would need no clock, but a shard that has lost everything wo
 
 An earlier entry rejected this for needing a bit in each hold. But older programs ignore that bit. They only give the row a deadline.
 
-That deleted the erasure at an end, `hasHadLoss`, both `afterLoss` parameters and `WithoutFence`.
+That deleted both `afterLoss` parameters and `WithoutFence`. The erasure at an end is left only for outcomes from below level 4.
 
 ## Behind a gap
 
@@ -44,8 +44,17 @@ A named update takes an offer, so barring the minute after the loss costs the cl
 
 The first plan was to refuse undated updates for good. The manual's own loop has no `began_at_ms`, and an import carries a gap along. They are refused for an hour, as beside a remnant.
 
+## Three wrong guesses
+
+A model tester found each in the first version.
+
+- **That an old undated name could stay barred.** It showed in [a plain upgrade](bugs/upgrade-bars-an-undated-name.md). The mark that replaces the old rule goes by the level, since a new home can have a guest that still runs 0.8.0.
+- **That a head which nobody outvotes is rare enough.** A cluster with one member has [only such heads](bugs/fast-head-dates-a-gap.md).
+- **That every call should wait for the check.** [That cost too much](bugs/down-shard-stops-all-updates.md), and the new date made it needless.
+
 ## What is left
 
+- **A head of 0.8.0 gives a lasting trace a deadline,** if it settles a newer head's hold or runs a check. An undated repeat could then run over an hour after its name's end, if the home has lost the remnant too. That was only read.
 - **A new delivery behind a gap.** No time tells it from a new name. Asking all shards at each call needs an index from a trace's name to its partition. Copying all traces into each unsure shard has no bound, and they could not move with their homes. So a trace must name its home, and the check must read the guests' rows. That needs a level, and a way to list a shard's traces without a cut, since cuts wait for checks. The home's row has the same name as the guest's, so the home is all that it lacks.
 - **A trace's minute serves both the votes and a fast clock.** A guest could also go by the home's time. But a call that is refused for that could run on its next attempt, and `TOO_OLD` says that it will not. It needs the exact end.
 
@@ -55,7 +64,6 @@ Nobody else has checked these.
 
 | Test | Change |
 |---|---|
-| `TestJudge`, "one whose ID is from after the loss" | It wants a wait, where it wanted a run |
 | Four marked cases in `lift_limits_test.go` | They now demand the right answer |
 | The simulator's model | **Weaker, with the product.** It allows a refusal at exactly a minute ahead, and the two new refusals of named updates behind a gap. A name's least end goes by the members' clocks |
 | The simulator's check of alarms | **Weaker.** See [the seed](bugs/seed-blames-an-honest-alarm.md) |

@@ -8,8 +8,8 @@ Area: request IDs. State: fixed.
 
 **Cause.** The loss was dated by the slower of two members, and expiring IDs from a minute after that date did not wait for the check.
 
-**Fix.** Every call that relies on guests waits, and a guest serves the check nothing while it holds any part of those homes. The loss has [a date that one wrong clock cannot make early](../clocks-and-traces.md).
+**Fix.** The loss has [a date that one wrong clock cannot make early](../clocks-and-traces.md). No call passes the check until the shard's time is a minute past that.
 
-**Cost.** While another shard is down, a recovered shard now also holds back updates and commits with guests under new expiring IDs. They used to go on after a minute.
+**Cost.** A check with a gap does not end while the head's clock is over a minute ahead of the members', unless they outvote it.
 
-**Test.** `TestASlowMemberLetsNoCallPassACheckOrItsGap` and `TestACallWaitsForTheCheckHoweverLateItBegan`.
+**Test.** `TestASlowMemberLetsNoCallPassACheckOrItsGap` and `TestANewExpiringIDPassesACheckOnlyOnceThatHasTakenAMinute`.

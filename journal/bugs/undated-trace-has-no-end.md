@@ -8,8 +8,8 @@ Area: request IDs. State: fixed with a limit.
 
 **Cause.** Such a trace had no end, so the home erased all traces up to a time, or none.
 
-**Fix.** The trace [ends with its keep, and keeps its row for good](../clocks-and-traces.md). No end lifts a trace any more, and neither does the erasure of an outcome without a time.
+**Fix.** The trace [ends with its keep, and keeps its row for good](../clocks-and-traces.md). From level 4 on no end lifts a trace, and at no level does the erasure of an outcome without a time.
 
-**Cost.** A trace that release 0.8.0 or earlier left for such a call stays until an operator frees the name.
+**Cost.** Such an outcome has up to a dozen more bytes. One from below level 4 still lifts traces, since its guests may have run release 0.8.0. A trace from that release still stays after a loss.
 
 **Test.** `TestTheEndOfAnUndatedUseFreesNoGuestThatIsNewerThanItsHome`, `TestAnUndatedNameIsFreeAfterItsEndInAShardThatHadAGap`, `TestErasingAUseFromLevel1LiftsNoTraceOfALaterOne` and `TestAnUndatedCallsTraceOutlastsItsEndAndLaterUses`.
