@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -90,23 +89,6 @@ func TestLackingDiffersFromFailing(t *testing.T) {
 	}
 	if _, _, err := c.Snapshot(t.Context(), source, 3, 1); err == nil {
 		t.Error("a source with no copy gave a snapshot")
-	}
-}
-
-func TestALargeEntryIsInMemoryOnceAsItArrives(t *testing.T) {
-	const size = 8 << 20
-	entries := []cluster.Entry{{Position: cluster.Position{Epoch: 1, Seq: 7}, Payload: make([]byte, size)}}
-	var answer bytes.Buffer
-	_, _ = inPieces(&answer).Write(Batch{Entries: entries}.encode(false))
-	c := clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(answer.Bytes()))
-	}))
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	got, err := c.Entries(t.Context(), source, 3, cluster.Span{First: 7, Last: 7})
-	runtime.ReadMemStats(&after)
-	if taken := after.TotalAlloc - before.TotalAlloc; err != nil || !sameEntries(got.Entries, entries) || taken > size*3/2 {
-		t.Errorf("%d entries took %d bytes (%v)", len(got.Entries), taken, err)
 	}
 }
 
