@@ -25,6 +25,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [client](client.md) | The Go client and the gateway |
 | [typescript-client](typescript-client.md) | The client for Node.js |
 | [python-client](python-client.md) | The client for Python |
+| [python-tunnel](python-tunnel.md) | Why the Python client makes its own connections |
 | [csharp-client](csharp-client.md) | The client for .NET |
 | [kubernetes](kubernetes.md) | Manifests, and a probe that paces updates |
 | [ranks-and-indexes](ranks-and-indexes.md) | A tree of counters, and entries beside their records |
@@ -92,6 +93,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [fair-shares](fair-shares.md) | A busy partition beside a quiet one |
 | [slow-calls](slow-calls.md) | A line in the log for a slow call, at little cost to the others |
 | [open-files](open-files.md) | Sharing out open files |
+| [index-of-deadlines](index-of-deadlines.md) | Keeping that index at the size of its live items |
 | [disk-space](disk-space.md) | Running out of disk space |
 | [space-back](space-back.md) | Getting deleted data's space back |
 
@@ -175,6 +177,10 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 
 | Entry | Subject |
 |---|---|
+| [bugs-after-0.8.0](bugs-after-0.8.0.md) | The first fixes after 0.8.0: what testers found, the checks, and what is open |
+| [steady-ci](steady-ci.md) | Patient clusters, turns, pinned tools, and what each run of CI showed |
+| [poison](poison.md) | Spoiling memory that is given back |
+| [drawing-all-pairs](drawing-all-pairs.md) | Why the simulator draws each property of a call by itself |
 | [checks-of-level-3](checks-of-level-3.md) | The last checks: the record under faults, the upgrade, planted faults, and three seeds that fail |
 | [closing-the-known-losses](closing-the-known-losses.md) | The fixes after 0.7.0: what testers found in them, the checks, and the score |
 | [work-that-was-lost](work-that-was-lost.md) | What two lost attempts at speed had shown, and a steadier CI |

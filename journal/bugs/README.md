@@ -8,21 +8,21 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 | Area | Open | Fixed with a limit | Not changed | Fixed |
 |---|---|---|---|---|
-| [Backups and archives](#backups-and-archives) | 0 | 2 | 1 | 71 |
-| [Clients](#clients) | 0 | 0 | 0 | 27 |
-| [Commands and monitoring](#commands-and-monitoring) | 0 | 0 | 0 | 32 |
-| [Disk space](#disk-space) | 3 | 7 | 0 | 22 |
+| [Backups and archives](#backups-and-archives) | 0 | 2 | 1 | 84 |
+| [Clients](#clients) | 0 | 0 | 0 | 49 |
+| [Commands and monitoring](#commands-and-monitoring) | 0 | 2 | 0 | 33 |
+| [Disk space](#disk-space) | 3 | 7 | 0 | 24 |
 | [Failover and repair](#failover-and-repair) | 2 | 2 | 0 | 46 |
-| [Memory and overload](#memory-and-overload) | 2 | 7 | 0 | 26 |
+| [Memory and overload](#memory-and-overload) | 2 | 7 | 0 | 29 |
 | [Reads and expiry](#reads-and-expiry) | 1 | 0 | 0 | 14 |
-| [Recovery](#recovery) | 0 | 6 | 0 | 63 |
-| [Request IDs](#request-ids) | 0 | 0 | 0 | 44 |
+| [Recovery](#recovery) | 0 | 9 | 0 | 68 |
+| [Request IDs](#request-ids) | 3 | 1 | 0 | 55 |
 | [Resharding](#resharding) | 0 | 1 | 0 | 10 |
-| [Security](#security) | 1 | 2 | 0 | 11 |
-| [Several partitions](#several-partitions) | 1 | 0 | 1 | 18 |
-| [Storage](#storage) | 0 | 0 | 0 | 17 |
-| [Tests](#tests) | 0 | 0 | 0 | 25 |
-| [The change feed](#the-change-feed) | 0 | 0 | 0 | 20 |
+| [Security](#security) | 1 | 2 | 0 | 12 |
+| [Several partitions](#several-partitions) | 1 | 0 | 1 | 20 |
+| [Storage](#storage) | 0 | 1 | 0 | 19 |
+| [Tests](#tests) | 0 | 0 | 1 | 25 |
+| [The change feed](#the-change-feed) | 0 | 0 | 0 | 21 |
 | [The gateway](#the-gateway) | 2 | 0 | 0 | 21 |
 | [Upgrades](#upgrades) | 0 | 4 | 2 | 25 |
 
@@ -40,11 +40,13 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 **Fixed**
 
 - [A lost archive.json barred a restore](a-lost-archive-json-barred-a-restore.md)
+- [The alerts missed two dead archives, and paged for two sound states](archive-alerts-mislead.md)
 - [A late upload replaced an entry of an archive](archive-entry-overwritten.md)
 - [The archiver missed damage that kept a file's size](archive-misses-damage-within-a-file.md)
 - [An archive that had lost a file was called restorable](archive-misses-lost-file.md)
 - [An archive missed a refusal while the feed was off, and showed no gap](archive-misses-refusal-while-feed-off.md)
 - [An archive that was gone was called complete](archive-removed-unnoticed.md)
+- [An archiver tried only once to close its old cluster](archiver-cedes-once.md)
 - [After an upgrade, a backup could succeed that no restore would load](backup-block-too-large.md)
 - [A backup dropped the time of the earliest call](backup-drops-earliest-call.md)
 - [A command of another release backed up half a restore](backup-of-half-a-restore.md)
@@ -56,15 +58,20 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [One damaged file barred a whole archive](damaged-archive-file.md)
 - [`import --overwrite` deleted a live key](expired-line-deletes-live-key.md)
 - [Import took a broken export for a whole one](export-cut-at-line-end.md)
+- [An export ended when a connection brought damaged bytes](export-ends-at-damaged-bytes.md)
+- [A partition's export had the bounds of another shard](export-has-other-shards-bounds.md)
+- [An export failed at its end on a file system without hard links](export-needs-hard-links.md)
 - [One export replaced another](export-replaces-export.md)
 - [A failover stopped an import of keys that were there already](failover-stops-an-import.md)
 - [The feed dropped what the archive still lacked](feed-drops-what-the-archive-lacks.md)
 - [A partition's first restore spoke of an earlier one](first-restore-names-an-earlier-one.md)
 - [One failed request redid a replay's round](flaky-store-starves-replay.md)
+- [A partition's restore from another cluster's archive closed it, and hung](foreign-archive-closes-partition.md)
 - [A full disk barred every rerun of a partition's restore](full-disk-bars-rerun.md)
 - [Seven gaps that a test of the archive's fixes found](gaps-in-the-archives-proof.md)
 - [Partitions that were restored to one time had half of a trade](half-a-trade-in-restored-partitions.md)
 - [Import changed invalid UTF-16](import-changes-utf16.md)
+- [An import brought a moved item back, and a second run of one payment](import-doubles-items.md)
 - [Import left out a key that had a chosen twin](import-drops-colliding-key.md)
 - [`import --overwrite` gave equal keys new versions](import-overwrite-rewrites.md)
 - [An import showed keys that had expired](import-shows-expired-keys.md)
@@ -73,6 +80,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A late lock closed a partition after `reopen`](lock-lands-after-reopen.md)
 - [A damaged entry spoiled the full backup after it](lost-entry-spoils-next-backup.md)
 - [A shard that `accept-loss` had emptied ended the archiver](lost-shard-ends-archiver.md)
+- [A cluster obeyed a command that was older than its level](old-command-is-obeyed.md)
 - [A backup that was taken over dropped its successor's cut](ousted-backup-drops-cut.md)
 - [A backup that was taken over deleted its successor's pieces](overtaken-backup-erases-finished-one.md)
 - [An overtaken restore of a partition reported success](overtaken-restore-reports-success.md)
@@ -82,7 +90,9 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A second promotion hid the standby's time](promote-hides-its-time.md)
 - [A promotion skipped its proof once a shard was open](promote-skipped-its-proof-once-a-shard-was-open.md)
 - [`promote` opened a standby without the last writes](promote-without-proof.md)
+- [A promotion closed the old cluster, and then failed](promotion-closes-before-it-can-finish.md)
 - [A refill right after a forced recovery left a range empty](prompt-refill-leaves-range-empty.md)
+- [A proxy's 404 ended a standby and an archiver](proxy-404-ends-standby.md)
 - [Pruning deleted the backup that a restore was loading](prune-breaks-running-restore.md)
 - [An old standby cannot refill a lost shard](pruned-standby-cannot-refill.md)
 - [Three refills after moves went wrong](refill-after-moves.md)
@@ -98,8 +108,10 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A restore over a slow link failed at every run](restore-over-slow-link.md)
 - [A restore opened a shard that it had not loaded](restore-skips-lost-shard.md)
 - [A restore to a time was not always a state that the cluster had](restore-to-a-time-is-not-a-past-state.md)
+- [A second refill left out a range that had moved twice](second-refill-leaves-out-range.md)
 - [A second refill closed its shard for good](second-refill-stuck.md)
 - [An index that ended at a full backup barred the latest restore](short-index-bars-latest-restore.md)
+- [A shorter `feed --keep` dropped what an archive lacked](short-keep-drops-backlog.md)
 - [An export that nobody read outlived SIGTERM](signal-and-blocked-pipe.md)
 - [A restore of a partition was silent about a broken pipe](silent-restore-of-a-partition.md)
 - [A standby skipped an entry that was written anew](standby-skips-rewritten-entry.md)
@@ -110,28 +122,50 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [Two restores could each take some shards of a cluster](two-restores-share-a-cluster.md)
 - [A time that was never set restored the latest state](unset-time-restores-latest.md)
 - [A whole export lacked the earliest call of a partition without rows](whole-export-lacks-earliest-call.md)
+- [The operator's clock let a copied ID run again](wrong-clock-drops-markers.md)
 
 ## Clients
 
 **Fixed**
 
+- [Python's `AsyncClient` reported ten payments and made one](async-commit-drops-orders.md)
 - [The Go client kept a dead connection behind a blocked write](blocked-writer-keeps-connection.md)
 - [The clients' scans showed a sword twice or never](client-scan-shows-half-a-trade.md)
+- [Clients refused sound certificates, names and proxies](clients-refuse-sound-certificates.md)
 - [The escrow example stranded a trade, and could destroy gold](escrow-strands.md)
+- [The guide's consumers stopped for good at a long name or a restore](examples-stop-at-the-limits.md)
+- [A feed from now missed commits in three clients](feed-from-now-misses-commits.md)
+- [A feed in Python or C# never said that a shard was down](feed-hides-down-shard.md)
+- [A feed in Python or C# never caught up beside quick writers](feed-never-catches-up.md)
 - [TypeScript's feed read the wrong cluster, missed a silent shard, and kept the process alive](feed-typescript-follow.md)
+- [Feeds ended at a member, fell behind, and missed new nodes](feeds-lose-their-way.md)
 - [A Go client that was idle during a move never found its cluster again](idle-client-after-move.md)
+- [An invalid update cancelled its ID for good](invalid-argument-cancels-id.md)
 - [In TypeScript an ID never ended once its function had thrown](kept-id-cancelled-for-good.md)
 - [Deadlines were late behind a slow call](late-deadlines-behind-slow-call.md)
 - [One hung node stopped every client of a name for all nodes](name-of-many-nodes.md)
+- [`AsNewCall` had no effect after `CommitAsync`](new-call-too-old.md)
 - [The Node.js stream example hung on a silent node](node-stream-example.md)
+- [Python and C# took a short page for the whole range at a node of 0.7.0](old-node-cuts-page-short.md)
+- [Python's gRPC connection did not check the server's role](python-checks-no-role.md)
+- [Python hung in a finalizer, at exit and after a fork](python-hangs-in-a-finalizer.md)
+- [Python could not connect once its main thread had ended, or its executor was busy](python-needs-the-default-executor.md)
+- [One wide or busy record stopped an index's `Repair` for all others](repair-stops-at-one-record.md)
+- [With a fast clock, an update that gave up took its whole timeout](resolve-ignores-its-offer.md)
+- [A call ran after its resolve had said that it never would](resolved-call-runs.md)
 - [A run's scan of large moved values was invalid](run-scan-after-moves.md)
 - [A run's scans used up its operations](run-scan-guards.md)
 - [A scan among deleted prefixes counted as many operations](scan-among-deleted-prefixes.md)
 - [A second Close returned before the callbacks](second-close.md)
 - [Work that took over 2 s started again for ever](silence.md)
 - [A silent connection was kept for 10 s after a large write](silent-after-large-write.md)
+- [One patient call kept all others at a dead node](silent-node-keeps-calls.md)
 - [A silent seed delayed a new client's map by 8 s](silent-seed-delays-the-first-map.md)
+- [Python and C# cut a connection that was busy with a large call](slow-link-counts-as-silence.md)
+- [A paid order was `INVALID` when its repeat had no time left](spent-timeout-ends-doubt.md)
+- [An ID that was stored as text came back as another ID](stored-id-pays-twice.md)
 - [A Go `Txn` kept the wrong beginning](txn-keeps-wrong-beginning.md)
+- [A Python `Txn` got two IDs, between threads or processes](txn-takes-two-ids.md)
 - [A quiet TypeScript consumer yielded nothing after a GOAWAY](typescript-feed-silent-after-goaway.md)
 - [TypeScript called an ID that is too long unknown](typescript-long-id-unknown.md)
 - [TypeScript dropped a floor or a filter of the wrong shape](typescript-options-widen.md)
@@ -140,10 +174,16 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [TypeScript clients stayed on a node that was cut off](typescript-stays-on-cut-off-node.md)
 - [A client with no pin wrote to another cluster](unpinned-client-writes-elsewhere.md)
 - [One TypeScript update committed two runs](update-commits-twice.md)
+- [Three clients counted each page of a scan as an operation](update-counts-each-page.md)
 - [An update hid that its ID was cancelled](update-on-cancelled-id.md)
 - [A repeated update said that nothing had changed](update-replay.md)
 
 ## Commands and monitoring
+
+**Fixed with a limit**
+
+- [On Kubernetes, an update or a drain stopped a pod that could not be spared](kubernetes-stops-two-pods.md)
+- [`catena wait` passed a member whose disk had hung](wait-passes-member-with-hung-disk.md)
 
 **Fixed**
 
@@ -179,6 +219,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [`verify` failed while a background comparison ran](verify-meets-background-comparison.md)
 - [Verify waited for a hung head again for each of its shards](verify-waits-for-a-hung-head-again.md)
 - [A wait let a rolling restart go on beside a stalled node](wait-passes-benched-node.md)
+- [`catena wait` succeeded, and the next stop closed every shard](wait-passes-unsafe-stop.md)
 
 ## Disk space
 
@@ -202,6 +243,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 - [A restarted node gave its backing up while it waited for its chain](backing-lost-at-start.md)
 - [A busy node stopped collecting dead saves](busy-node-stops-collecting.md)
+- [On a nearly full disk and crowded cores, collection took minutes](collection-too-slow-on-a-full-disk.md)
 - [Verify, backup and export never ended while a flush waited for space](commands-wait-for-a-flush-without-space.md)
 - [Starts that failed filled the disk](crash-loop-fills-disk.md)
 - [No node started on a file system of 8 EiB, or of no size](endless-disk.md)
@@ -217,6 +259,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A merge could be larger than the room that was kept for it](merge-outgrows-its-room.md)
 - [A checkpoint that ran out of inodes was called corrupt](no-inodes-called-corruption.md)
 - [A reserve that was removed was not made again](removed-reserve-not-refilled.md)
+- [Renewing keys filled the disk, and deleting them freed nothing](renewed-keys-fill-the-disk.md)
 - [A repair from the logs exhausted a disk that was too small for it](repair-from-logs-exhausts-disk.md)
 - [The reserve freed nothing on an ext4 that root had filled](reserve-lost-to-root.md)
 - [The survey for dead data saw few of the long keys](survey-skips-unlisted-indexes.md)
@@ -311,7 +354,9 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [Connections were outside the ledger](connections-outside-the-ledger.md)
 - [The node with the last copy reached twice its budget while it was copied](copies-pass-memory.md)
 - [The credit refused loads that a chain could carry](credit.md)
+- [Long lifetimes left one table for each flush](deadlines-pile-up-tables.md)
 - [Consumers took a node far past its memory](feed-consumers-pass-memory.md)
+- [With the feed on, small packs were never merged](feed-piles-up-packs.md)
 - [A follower that fell behind passed its memory](followers-pass-memory.md)
 - [Each busy gRPC connection took 1 MiB](grpc-connections-memory.md)
 - [Large reads over several partitions passed the memory budget](guest-reads-pass-memory.md)
@@ -320,6 +365,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A long range condition held up other partitions' writes](long-call-holds-others.md)
 - [With long keys the tables' indexes grew past the budget](long-keys-memory.md)
 - [Long names of partitions tripled a node's memory](long-partition-memory.md)
+- [Manifests and samples of calls took more than the data](manifests-grow-for-days.md)
 - [A small commit of many moves copied all their values before it was found invalid](many-moves-pass-memory.md)
 - [A node passed its budget with cgo, or with many clients](memory-with-cgo-and-clients.md)
 - [Moves of large values kept the overdraft](moves-keep-overdraft.md)
@@ -358,9 +404,12 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 **Fixed with a limit**
 
 - [A rebuild mixed two histories after all folders were rolled back](all-folders-rolled-back.md)
+- [The check missed the commits of a history that was given up](check-misses-given-up-history.md)
 - [A new leader, or a second rollback, undid a choice between two histories](choice-forgotten-by-new-leader.md)
+- [A shard erased the only copy of its writes to a range that had moved](forfeited-rows-are-erased.md)
 - [`accept-loss` thawed a frozen shard](freeze-lost.md)
 - [A shard opened on old disks although a damaged log had later commits](hole-hides-commits.md)
+- [A shard that lost its disks came back with the feed off](lost-shard-forgets-the-feed.md)
 - [A removed node was counted in a rebuild](removed-node-counts.md)
 - [A spill forgot what was committed](spill-hides-commits.md)
 
@@ -368,13 +417,16 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 - [A rebuild preferred an abandoned history](abandoned-history-wins.md)
 - [`accept-loss` was taken with nothing lost, and stayed armed](accept-loss-lingers.md)
+- [`accept-loss` opened the history that was to be given up](accept-loss-opens-other-history.md)
 - [A kept copy was erased after one more fault](alarm-forgotten.md)
 - [An assembler said that it was stuck while its snapshot arrived](assembler-stuck-while-copying.md)
 - [A chain stayed behind a cut for the sake of entries that never committed](assembly-needs-cut-off-stand-in.md)
+- [The check did not run in a ceded shard, or on a full disk](check-stops-where-backups-are-needed.md)
 - [Clones put live nodes out](clone-takes-name.md)
 - [A recovery ignored a damaged replica's log](damaged-log-ignored.md)
 - [The order to discard never lapsed](discard-erases-last-copy.md)
 - [A discard waited for good for a member to erase its copy](discard-ordered-to-a-member.md)
+- [`discard` silenced the alarm for a file that did not exist yet](discard-silences-later-alarm.md)
 - [Emptied members reopen a closed chain](emptied-members-reopen-closed-chain.md)
 - [An empty added shard waited for `accept-loss` with every disk in place](empty-added-shard-recovered-twice.md)
 - [A folder had some facts of a map without the others](facts-in-four-writes.md)
@@ -416,6 +468,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A waiting shard accepted its loss at a restart](restart-forgets-proof.md)
 - [Restarts of a chain left the order of versions to chance](restarts-disorder-versions.md)
 - [A return to an earlier history raised a false alarm](return-forgets-rifts.md)
+- [A node with a removed one's name missed a seal, and blocked `accept-loss`](reused-name-misses-a-seal.md)
 - [After a rebuild, one scarred log needed accept-loss](scar-after-rebuild.md)
 - [After a rebuild, a shard waited for `accept-loss` although a joiner showed that nothing was lost](scarred-joiner-is-no-witness.md)
 - [A recovery passed over a log that had lost its word](scarred-log-passed-over.md)
@@ -424,6 +477,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A rebuilt service added a shard that already existed](shard-added-twice-after-a-rebuild.md)
 - [A second rebuild takes a very old copy for another history](stale-copy-is-rival.md)
 - [A replica repeated an alarm that a recovery had ended](stale-replica-alarm.md)
+- [The status named a lost range after a plain power cut](status-names-lost-range-after-power-cut.md)
 - [A moved range has two owners after its source and the service go back](two-owners-after-a-rollback.md)
 - [Two scarred logs stopped a shard within f](two-scars-stop-shard.md)
 - [Clones that had been turned away took over after a power cut](waiting-clone-takes-over.md)
@@ -431,6 +485,16 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A write that only an abandoned recovery had committed was erased](write-of-an-abandoned-recovery.md)
 
 ## Request IDs
+
+**Open**
+
+- [A head's fast clock kept a name for a day](fast-clock-keeps-names.md)
+- [An import barred a name that release 0.7.0 had freed](import-bars-a-name-that-was-freed.md)
+- [An update paid a second guest after an incomplete check](incomplete-check-pays-twice.md)
+
+**Fixed with a limit**
+
+- [An undated call's trace freed another use, or barred its name for good](undated-trace-has-no-end.md)
 
 **Fixed**
 
@@ -441,13 +505,19 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A copy was silent about an ID with another outcome](copy-keeps-early-refusal.md)
 - [The copy of a partition lacked its expiring IDs](copy-lacks-expiring-ids.md)
 - [A partition's copy ran expired IDs again, in a longer window](copy-runs-expired-ids.md)
+- [After a harmless recovery, a shard that was down stopped all updates](down-shard-stops-all-updates.md)
 - [An ID that had ended still replayed](ended-id-swallows-call.md)
 - [A head without clocks replays a name that has ended](ended-name-replays-without-clocks.md)
+- [An erasure dropped a remnant that was for good](erasure-lowers-a-remnant.md)
 - [After an export and an import, payments applied twice](export-drops-ids.md)
+- [A call from exactly a minute ahead ran again after an erasure](fast-call-runs-after-an-erasure.md)
+- [A fast clock emptied the check after a loss](fast-clock-empties-the-check.md)
+- [A fast head that nobody outvoted barred trades for a day](fast-head-dates-a-gap.md)
 - [Eight chosen bytes hid a part of a body from its fingerprint](fingerprint-blind.md)
 - [A first attempt came back as a replay](first-attempt-replay.md)
 - [In a freeze, a repeat past its ID's deadline got no replay](freeze-refuses-replay.md)
 - [The fences after a loss miss some calls, and bar others](gaps-in-the-fences-after-a-loss.md)
+- [A guest ran a call whose trace it had dropped](guest-forgets-a-trace-unnoticed.md)
 - [`half-applied` cleared commits from before a restore](half-applied-clears-restored-cluster.md)
 - [`half-applied` missed commits that the end of a torn restore had split](half-applied-misses-torn-restore.md)
 - [A late erasure took a later refusal](late-erasure-takes-later-refusal.md)
@@ -455,6 +525,8 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [Three ways past the mark of an ID](marks-lose-a-time.md)
 - [After a merge, a name was barred until the source's ID would have ended](merged-mark-bars-name.md)
 - [A partition's restore dropped IDs that had to stay](partition-restore-drops-kept-id.md)
+- [A past leap of the clocks barred trades after a harmless recovery](past-leap-bars-trades.md)
+- [Behind a proxy, an offered beginning made a call pay twice](proxy-passes-on-an-offer.md)
 - [A refusal behind a forgotten ID was lost](refusal-behind-a-forgotten-id.md)
 - [A delayed repeat applied again once its ID had ended](repeat-outlives-its-id.md)
 - [A repeat that asks for a longer life outlasted the mark](repeat-with-a-longer-life.md)
@@ -469,6 +541,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [The advised retry of a kept ID paid twice](retry-loses-its-beginning.md)
 - [Expiring IDs of one millisecond stalled a node](same-millisecond-ids.md)
 - [One Txn applied twice](same-txn-pays-twice.md)
+- [A slow member let calls pass the check after a loss](slow-member-skips-the-check.md)
 - [An ID that a frozen cluster called too old ran after the cut-over](too-old-during-freeze.md)
 - [An ID that was answered as too old ran after a failover](too-old-then-runs.md)
 - [An undated retry ran again an hour after its ID was erased](undated-retry-after-an-erasure.md)
@@ -477,7 +550,9 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [An undone payment still answered that it was applied](undone-id-answers-applied.md)
 - [A second restore listed what the first had undone](undone-twice.md)
 - [After the loss of its home, a commit ran again where no guest had a trace](update-commits-again-after-loss.md)
+- [An upgrade barred a name that release 0.8.0 had committed undated](upgrade-bars-an-undated-name.md)
 - [`half-applied` called whole commits split](whole-commits-called-split.md)
+- [A node's wrong clock made sound calls invalid](wrong-clock-makes-calls-invalid.md)
 
 ## Resharding
 
@@ -513,6 +588,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 - [A web page could write to an insecure port](browser-guard.md)
 - [A snapshot's cursor had the name of another game's partition](cursor-names-other-partition.md)
+- [Damage to a connection's first bytes turns its checksums off](damaged-offer-turns-checks-off.md)
 - [An open connection outlasted its certificate](expired-certificate-keeps-writing.md)
 - [A partition's cursor passed what its certificate could not read](feed-cursor-skips-denied-partition.md)
 - [One host's consumers of the feed kept every place](feed-pollers-keep-every-place.md)
@@ -543,8 +619,10 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [Calls that waited for a guest stopped a whole gRPC stream](down-guest-stops-stream.md)
 - [Large holds of a home that was down kept all large parts out of a shard](down-home-bars-large-parts.md)
 - [A shard with no data kept the hold of a read for good](empty-shard-keeps-read-hold.md)
+- [A guest's key with a past deadline makes other keys vanish](guest-expiry-deletes-other-keys.md)
 - [A limit on a size hid a failed guard](guest-limit-hides-conflict.md)
 - [Calls with many ranges in a guest stopped its shard](guest-ranges-stop-shard.md)
+- [`half-applied` missed split commits whose name was used twice](half-applied-misses-reused-names.md)
 - [A head that was cut off from another chain stopped their trades](head-cut-from-another-chain.md)
 - [Slow reads starved all writes to a guest's key](long-reads-starve-guest-key.md)
 - [Repeated votes jammed the links between two chains](repeated-votes-jam-links.md)
@@ -556,10 +634,15 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 ## Storage
 
+**Fixed with a limit**
+
+- [One file's damaged inode kept the whole node down](bad-inode-ends-node.md)
+
 **Fixed**
 
 - [An audit could condemn a sound database](audit-meets-flush.md)
 - [Busy shards were all flushed at once, every 40 s](busy-shards-flushed-as-idle.md)
+- [Checksums and cuts of all shards could use up a node's open files](checkpoints-use-up-open-files.md)
 - [A backlog of cold calls went to the disk again and again](cold-calls-go-round-and-round.md)
 - [A table that was cut short ended the node](cut-table-exits.md)
 - [A deleted key's name stayed on disk until its deadline](deleted-names-in-the-index.md)
@@ -571,12 +654,17 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [Dead segments were written over under another hard link](linked-segment-overwritten.md)
 - [A lost list of databases condemned a stand-in](list-condemns-stand-in.md)
 - [A missing dead segment ended the node](missing-segment-exits.md)
+- [A read error that had passed marked a joiner's database as damaged](passing-read-error-condemns-joiner.md)
 - [A node made its removed folder anew, and then could not start](removed-folder-made-anew.md)
 - [After one run as root, a verify ended all nodes](root-files-end-nodes.md)
 - [Saves failed on disks that kept stalling](saves-fail-on-slow-disk.md)
 - [Tables that overlapped only their neighbours stopped a shard's writes for good](staggered-tables-stop-writes.md)
 
 ## Tests
+
+**Not changed**
+
+- [The simulator called the alarm of a folder without memos false](seed-blames-an-honest-alarm.md)
 
 **Fixed**
 
@@ -619,6 +707,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [An empty batch lacked a commit that had been acknowledged](feed-empty-batch-while-behind.md)
 - [The feed mishandled three extremes](feed-extremes.md)
 - [A feed from a time began with an earlier transaction](feed-from-time-gives-earlier.md)
+- [With one early commit over two partitions, the feed ignored `--keep`](feed-ignores-keep-beside-early-parts.md)
 - [The feed had caught up without a guest's part](feed-lacks-guest-part.md)
 - [The feed could not follow a range through some moves](feed-loses-its-way-after-moves.md)
 - [No archive could begin after a cancelled reshard](feed-off-in-added-shards.md)
