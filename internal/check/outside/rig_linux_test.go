@@ -135,7 +135,8 @@ func isolate(t *testing.T) bool {
 		t.Skip("this system allows no user namespaces:", err)
 	}
 	cmd := inside(os.Args[0], "-test.v", "-test.run", "^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
-	cmd.Env = append(os.Environ(), isolatedBinary+"="+binary(t))
+	// Turns go by the temporary folder. In this run's, the other could wait for ever for the turn that this one holds.
+	cmd.Env = append(os.Environ(), isolatedBinary+"="+binary(t), "TMPDIR="+t.TempDir())
 	out, err := cmd.CombinedOutput()
 	if t.Logf("%s", out); err != nil || !strings.Contains(string(out), "--- PASS: "+t.Name()) {
 		t.Fatal("the isolated run did not pass:", err)
