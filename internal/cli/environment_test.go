@@ -94,3 +94,13 @@ func TestNoVariableChangesWhatACommandMeans(t *testing.T) {
 		}
 	}
 }
+
+func TestAFlagsVariableIsSpeltLikeTheFlag(t *testing.T) {
+	for _, command := range kong.Must(new(commands), kong.DefaultEnvars("CATENA")).Model.Children {
+		for _, flag := range flagsUnder(command) {
+			if want := "CATENA_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_")); len(flag.Envs) > 0 && flag.Envs[0] != want {
+				t.Errorf("%s takes --%s from %s, want %s", command.Name, flag.Name, flag.Envs, want)
+			}
+		}
+	}
+}

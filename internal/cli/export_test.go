@@ -8,7 +8,10 @@ import (
 	"testing"
 )
 
-func TestAnExportReplacesNoFileThatAppearsMeanwhile(t *testing.T) {
+func TestAnExportReplacesNoFileThatAppearsMeanwhile(t *testing.T) { raceExports(t, func() {}) }
+
+// raceExports wants one of several exports to the same name to succeed. Each calls prepare first, in its own goroutine.
+func raceExports(t *testing.T, prepare func()) {
 	for round := range 200 {
 		path := filepath.Join(t.TempDir(), "export")
 		var ready, exports sync.WaitGroup
@@ -16,6 +19,7 @@ func TestAnExportReplacesNoFileThatAppearsMeanwhile(t *testing.T) {
 		ready.Add(4)
 		for range 4 {
 			exports.Go(func() {
+				prepare()
 				err := writeWhole(path, func(*os.File) error {
 					ready.Done()
 					ready.Wait()
