@@ -8,8 +8,13 @@ import (
 	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/backup/control"
+	"example.com/catena/internal/backup/jsonl"
+	"example.com/catena/internal/backup/namedids"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
+	"example.com/catena/internal/dispatch"
 )
 
 // cancels reports whether a plain resolve of a name says that it never ran.
@@ -84,6 +89,20 @@ func TestAGuestThatComesAfterItsHomesCheckKeepsItsCommitFromBeingCancelled(t *te
 	}
 }
 
+// importAsIfLater imports like a command whose clock is a whole window ahead, and so takes every earlier ID for expired.
+func (s *site) importAsIfLater(lines string) {
+	ctx, heads := s.t.Context(), s.heads()
+	heads.Settings.IDWindow = 0
+	must(jsonl.Import(ctx, s.client, strings.NewReader(lines), jsonl.ImportOptions{
+		Progress:   io.Discard,
+		MayEditIDs: func(release.Level) error { return nil },
+		WithHeads:  func(use func(*control.Cluster) error) error { return use(heads) },
+		NewEditor: func() *namedids.Editor {
+			return namedids.NewEditor(ctx, dispatch.Options{Seeds: strings.Split(s.Address(), ","), Timeout: patience, Network: heads.Network})
+		},
+	}))
+}
+
 func TestAWholeImportIntoALongerWindowRunsNoIDOfAPartitionWithoutKeys(t *testing.T) {
 	testcluster.Parallel(t)
 	long := launch.Settings{Nodes: 1, Replicas: 1, Shards: 4, IDWindow: 24 * time.Hour}
@@ -105,7 +124,11 @@ func TestAWholeImportIntoALongerWindowRunsNoIDOfAPartitionWithoutKeys(t *testing
 		return !strings.Contains(lines, "inbox")
 	})
 
-	fresh, newer := start(t, long), start(t, long)
+	fresh, newer, misjudged := start(t, long), start(t, long), start(t, long)
+	misjudged.importAsIfLater(lines)
+	if err := mail(misjudged, id); !errors.Is(err, catena.ErrTooOld) {
+		t.Errorf("after an import by a command whose clock is ahead, the retry gave %v", err)
+	}
 	recent := catena.NewExpiringID()
 	check(t, newer.commitOnceOpen(catena.NewTxn("other").WithID(recent).Add("gold", 1)))
 	for _, s := range []*site{fresh, newer} {
