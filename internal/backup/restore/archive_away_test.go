@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"crypto/rand"
+	"io"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -135,4 +136,20 @@ func TestNoShardKeepsLessThanAnArchiveLacks(t *testing.T) {
 	refused()
 	s.run("feed", "--release", restore.IDOfArchive(t, dir))
 	s.run("feed", "--keep", "5s")
+}
+
+func TestTheAlertsHearOfAnArchiveAndOfItsRelease(t *testing.T) {
+	testcluster.Parallel(t)
+	began := time.Now()
+	s, dir, archiver := archived(t, 1)
+	id := restore.IDOfArchive(t, dir)
+	label := `{archive="` + id + `"}`
+	eventually(t, "the node has heard of the archive", func() bool { return s.hasGaugePast("archive_lacks_since_timestamp_seconds"+label, began) })
+	eventually(t, "the archive has its slot", func() bool { return strings.Contains(s.run("feed"), "--release") })
+	archiver.stop()
+	// A release does without a node that is slow to answer.
+	eventually(t, "the node has heard of the release", func() bool {
+		s.command("", io.Discard, "feed", "--release", id)
+		return s.hasGaugePast("archive_released_timestamp_seconds"+label, began)
+	})
 }

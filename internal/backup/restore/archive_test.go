@@ -60,24 +60,26 @@ func archived(t *testing.T, shards int) (s *site, dir string, archiver *process)
 // awaitMetric waits until some node's gauge has passed a time.
 func (s *site) awaitMetric(name string, past time.Time) {
 	s.t.Helper()
-	eventually(s.t, name+" has passed the time", func() bool {
-		for _, node := range s.Nodes() {
-			resp, err := http.Get("http://" + node.Address + "/metrics")
-			if err != nil {
-				continue
-			}
-			page, _ := io.ReadAll(resp.Body)
-			_ = resp.Body.Close()
-			var seconds float64
-			if _, rest, has := strings.Cut(string(page), "\ncatena_"+name+"_timestamp_seconds "); has {
-				must(fmt.Sscan(rest, &seconds))
-			}
-			if seconds*1000 > float64(past.UnixMilli()+1) {
-				return true
-			}
+	eventually(s.t, name+" has passed the time", func() bool { return s.hasGaugePast(name+"_timestamp_seconds", past) })
+}
+
+func (s *site) hasGaugePast(series string, past time.Time) bool {
+	for _, node := range s.Nodes() {
+		resp, err := http.Get("http://" + node.Address + "/metrics")
+		if err != nil {
+			continue
 		}
-		return false
-	})
+		page, _ := io.ReadAll(resp.Body)
+		_ = resp.Body.Close()
+		var seconds float64
+		if _, rest, has := strings.Cut(string(page), "\ncatena_"+series+" "); has {
+			must(fmt.Sscan(rest, &seconds))
+		}
+		if seconds*1000 > float64(past.UnixMilli()+1) {
+			return true
+		}
+	}
+	return false
 }
 
 // stop ends an archive's command as an operator would.
