@@ -23,13 +23,15 @@ func clusterAt(t *testing.T, level release.Level) (*control.Cluster, error) {
 
 func TestACommandDoesNotGoByAMemberThatHasYetToReadItsLog(t *testing.T) {
 	var asked atomic.Int64
+	var connected atomic.Bool
 	c, err := clusterWith(t, func() admin.Status {
-		if asked.Add(1) == 5 {
+		if asked.Add(1) >= 5 && !connected.Load() {
 			return admin.Status{Current: true, Level: release.Highest, Shards: []admin.Shard{{Epoch: 1}}}
 		}
 		return admin.Status{Shards: make([]admin.Shard, 1)}
 	})
 	succeed(t, err)
+	connected.Store(true)
 	if c.Refresh(t.Context()); c.Newest().Level != release.Highest {
 		t.Errorf("the command takes the cluster for one of level %d", c.Newest().Level)
 	}

@@ -35,9 +35,11 @@ func TestAHeadTurnsOnTheFeedThatARecoveryHasLost(t *testing.T) {
 		r.until("the head leads", func() bool { return head.CheckHead(0) == nil })
 		_, err := head.Commit(t.Context(), 0, nil)
 		r.must(err)
-		r.until("it has told the service", func() bool { return head.report.Load().TellsFeed })
-		if got := head.report.Load().Feed; got != want {
-			t.Errorf("with the loss %d, the feed is %+v", lostIn, got)
+		var got cluster.FeedSettings
+		if head.inside(func(r *replica) { got = r.store.FeedSettings() }); got != want {
+			t.Fatalf("with the loss %d, the feed is %+v after the first write", lostIn, got)
 		}
+		// An earlier report may have told of the feed as the loss had left it.
+		r.until("it has told the service", func() bool { report := head.report.Load(); return report.TellsFeed && report.Feed == want })
 	}
 }
