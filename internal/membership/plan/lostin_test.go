@@ -1,11 +1,13 @@
 package plan
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/release"
+	"example.com/catena/internal/check/knownbug"
 )
 
 func TestAHeadIsToldOfAnAcceptedLoss(t *testing.T) {
@@ -64,4 +66,22 @@ func TestOnlyALossThatIsAcceptedAfterARebuildMayHaveForked(t *testing.T) {
 		c := w.config(0)
 		w.want(c.LostIn != 0 && (c.ForkedIn == c.LostIn) == accepted, "the loss is of era %d, and the fork of %d", c.LostIn, c.ForkedIn)
 	}
+}
+
+// An absent node may have another history, whose commits can be older than the end of the one that goes on.
+func TestARebuildThatGoesOnWithoutANodeHasTheWholeHistoryChecked(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	absent := w.chain(0)[2]
+	w.rememberChain()
+	w.kill(absent)
+	w.loseService()
+	w.rebuild(Attestation{Nodes: 3, Stopped: []cluster.NodeName{absent.Node}})
+	w.run(20 * time.Second)
+	w.commit(w.planner.Commands.RecoverWithout([]string{string(absent.Node)}))
+	w.await(time.Minute, "the shard opens", func() bool { return w.config(0).Open })
+	var broken error
+	if c := w.config(0); c.ForkedIn != c.Era {
+		broken = errors.New("its check reads only the parts since the end of its own history")
+	}
+	knownbug.Shows(t, "a check misses another history that only absent nodes had", broken)
 }

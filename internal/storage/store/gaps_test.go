@@ -180,6 +180,8 @@ func TestBehindAGapNoUpdateRunsAgainForBeingUndatedOrFast(t *testing.T) {
 	}
 }
 
+const missedTraces = "an incomplete check misses the traces of a lost commit"
+
 func TestBehindAGapNoOtherCallPaysASecondGuest(t *testing.T) {
 	unnamed := func(guest string) *wire.Request {
 		r := prizeFor(guest, startClock.Wall.Add(50*time.Second))
@@ -197,7 +199,34 @@ func TestBehindAGapNoOtherCallPaysASecondGuest(t *testing.T) {
 			if b.sendAs(calls[1]) == wire.Applied {
 				broken = errors.New("it has paid")
 			}
-			knownbug.Shows(t, "an incomplete check misses the traces of a lost commit", broken)
+			knownbug.Shows(t, missedTraces, broken)
 		})
 	}
+}
+
+func TestBehindAGapNoLateUndatedCallPaysASecondGuest(t *testing.T) {
+	undated := func(guest string, sent time.Time) *wire.Request {
+		r := prizeFor(guest, sent)
+		r.Undated = true
+		return r
+	}
+	b := losesHomeBehindGap(t, undated("winner", startClock.Wall))
+	b.wait(time.Hour + time.Minute)
+	var broken error
+	if b.sendAs(undated("runner-up", b.home.clock.Wall)) == wire.Applied {
+		broken = errors.New("it has paid")
+	}
+	knownbug.Shows(t, missedTraces, broken)
+}
+
+func TestBehindAGapNoLateResolveCancelsAnUpdateThatHasPaid(t *testing.T) {
+	b := losesHomeBehindGap(t, prizeFor("winner", startClock.Wall))
+	b.wait(2 * time.Minute)
+	resolve := prizeFor("winner", b.home.clock.Wall)
+	resolve.Kind, resolve.Ops, resolve.Spans = wire.KindResolve, nil, false
+	var broken error
+	if b.home.outcome(resolve).Reason == wire.ReasonCancelled {
+		broken = errors.New("it is cancelled")
+	}
+	knownbug.Shows(t, missedTraces, broken)
 }
