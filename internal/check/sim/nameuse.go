@@ -81,7 +81,10 @@ func (d *database) mayTurnAway(last *verdict, r *wire.Request, now *store.Now, o
 	}
 	over := c.keep != 0 && c.began+max(c.keep, wire.LeastKeep) < d.latestClock()
 	forgotten := c.began < min(d.latestFence, d.latestClock()-time.Hour.Milliseconds())
-	return offered && c != caller{} && (over || forgotten || c.began >= surely(now)+ids.MaxAhead.Milliseconds())
+	// A call from exactly the limit may wait only beside an outcome, which an erasure in this millisecond would take from it.
+	limit := surely(now) + ids.MaxAhead.Milliseconds()
+	ahead := c.began > limit || c.began == limit && last != nil && last.gone == nil
+	return offered && c != caller{} && (over || forgotten || ahead)
 }
 
 // waitsOutTrace reports whether a guest may refuse a name that has ended. Behind a gap it does so for a minute.
