@@ -39,7 +39,7 @@ func (s *site) wantInRealms(gold int64) {
 }
 
 func TestAStandbyThatHasOutlivedItsBackupFillsALostShard(t *testing.T) {
-	testcluster.Parallel(t)
+	t.Parallel()
 	testcluster.InjectsFaults(t)
 	for _, state := range []string{"promoted", "following"} {
 		t.Run(state, func(t *testing.T) {

@@ -20,11 +20,18 @@ import (
 // their clusters. Turns are shared by all tests with the same temporary folder, and their number follows the cores.
 //
 // Call it first, so that the wait takes nothing from the test's own time limits. A test whose
-// subtests are parallel calls t.Parallel and leaves this to them, since they would all share its turn.
+// subtests are parallel calls t.Parallel and leaves this to them, since they would run one by one in its turn.
 func Parallel(t *testing.T) {
 	t.Helper()
-	t.Parallel()
+	pauseUnlessInTurn(t)
 	TakeCores(t, 1)
+}
+
+// pauseUnlessInTurn keeps a turn in use. A paused subtest queues behind tests that may be waiting for its parent's turn.
+func pauseUnlessInTurn(t *testing.T) {
+	if !havingCores.has(t) {
+		t.Parallel()
+	}
 }
 
 // Long is Parallel for a test that takes more than about 10 s, which -short skips.
@@ -38,7 +45,7 @@ func Long(t *testing.T) {
 func Large(t *testing.T) {
 	t.Helper()
 	testsize.Long(t)
-	t.Parallel()
+	pauseUnlessInTurn(t)
 	awaitTurns(t, "disk", 1, 3)
 	TakeCores(t, 1)
 }

@@ -23,3 +23,15 @@ func TestOnlySoManyHaveATurn(t *testing.T) {
 	take(true)
 	take(false)
 }
+
+func TestASubtestDoesNotPauseInItsParentsTurn(t *testing.T) {
+	TakeCores(t, 1)
+	ran := false
+	t.Run("subtest", func(t *testing.T) {
+		Parallel(t)
+		ran = true
+	})
+	if !ran {
+		t.Error("the turn is held while the subtest waits for others")
+	}
+}
