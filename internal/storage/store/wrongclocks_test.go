@@ -104,3 +104,27 @@ func TestAHeadsFastClockKeepsNoNameForLonger(t *testing.T) {
 		t.Errorf("a new call after the end got %+v", got)
 	}
 }
+
+func TestNoUpdatePassesALongCheckForHavingHadTwoFastClocks(t *testing.T) {
+	const ahead = 10 * time.Minute
+	b := newBranches(t)
+	right := b.home.clock.Wall
+	update := func(guest string) *wire.Request {
+		r := prizeFor(guest, right.Add(ahead))
+		r.Name, r.Began = nil, 0
+		return r
+	}
+	b.wait(ahead)
+	if status := b.sendAs(update("winner")); status != wire.Applied {
+		t.Fatalf("the first run got the status %d", status)
+	}
+	b.loseHome(t)
+	b.home.clock = newOffice(t).clock
+	b.tellOfLoss()
+	b.home.wait(ahead)
+	var broken error
+	if b.sendAs(update("runner-up")) == wire.Applied {
+		broken = errors.New("it has paid a second guest")
+	}
+	knownbug.Shows(t, "an update whose caller and old head were both ahead passes a check that has taken a minute", broken)
+}
