@@ -8,6 +8,6 @@ Area: backups and archives. State: fixed.
 
 **Fix:** a node shows two times for each archive: since when it cannot be restored, and when it was released. `feed --release` tells all nodes. The rule for holds leaves a standby out.
 
-**Test:** `TestEachArchiveIsWatchedFromItsFirstWaveUntilItsRelease`, and the case of an archive that stops in internal/admin/monitor/testdata/alerts.yml.
+**Test:** `TestEachArchiveIsWatchedFromItsFirstWaveUntilItsRelease`, `TestTheAlertsHearOfAnArchiveAndOfItsRelease`, and the case of an archive that stops in internal/admin/monitor/testdata/alerts.yml.
 
 **Cost:** a first full backup that takes over two minutes pages until it ends, as one after a gap did already.

@@ -8,6 +8,6 @@ Area: backups and archives. State: fixed.
 
 **Fix:** both use `target.PlaceNew`.
 
-**Test:** none of its own, since the project's tests have no such file system. The tester's case was run again.
+**Test:** `TestAnExportNeedsNoHardLinks`, whose threads are refused every link.
 
 **Cost:** none.

@@ -8,6 +8,6 @@ Area: backups and archives. State: fixed.
 
 **Fix:** no time drops a marker. One that would have ended is folded into the partition's marker for all earlier IDs, and those from far ahead are kept. The import gives every shard the edge, and its clock only spares a check.
 
-**Test:** `TestNoClockLeavesACopiedIDFreeToRunAgain`. The import's half has no test, since the project's tests cannot set a command's clock.
+**Test:** `TestNoClockLeavesACopiedIDFreeToRunAgain`, and for the import `TestAWholeImportIntoALongerWindowRunsNoIDOfAPartitionWithoutKeys`.
 
 **Cost:** a whole import makes one more entry in each shard.
