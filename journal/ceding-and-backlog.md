@@ -23,7 +23,7 @@ The switch names the count that the inquiry saw before it read the feed. So it t
 
 **A wrong guess:** the plan was to delete the receipt, and to record the proof in the closing entry, since a fence does not decay. We wrote that, and took it out again. The closing entry comes before the standby opens. If the promotion is given up there, and the old cluster is taken back, takes writes and later dies, a new `promote` would find the old proof and report no loss. So the receipt stayed, written only once the standby was open. A second model tester then sold a sword twice by it: an open standby was given up, the old cluster was taken back and written to, and a new `promote` succeeded on the old receipt. Any stored proof decays in that way. The receipt is gone, every repeat proves anew, and one after `retire` needs `--accept-loss`.
 
-No program can stop a returning cluster before its archiver runs.
+We then held that no program can stop a returning cluster before its archiver runs. [One that has restarted now waits for it](restart-and-standby.md).
 
 ## A promotion has a name
 
@@ -45,7 +45,7 @@ Now each promotion has a name, and the state is a set of names, each with a mark
 
 The set is never pruned, because an old folder could bring a pruned promotion back without its mark. It costs about 40 bytes in each configuration for each promotion. A take-back of a cluster that knows of no promotion is refused, since it has nothing to name.
 
-One gap remains. If the service is down from the cede until a power cut, only the logs have it. A shard that also loses its folders can then serve until another has applied its log.
+One gap remains. If the service is down from the cede until a power cut, only the logs have it. A shard that also loses its folders can then serve until another has applied its log. [The commands now wait for the service](bugs/freeze-reported-before-it-is-stored.md).
 
 ## The backlog is data
 

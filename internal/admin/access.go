@@ -58,3 +58,10 @@ func (f *findings) unchecked(s *Status) {
 			"commits over several partitions, backups and moves; shard %d: %s", len(shards), len(s.Shards), shards[0].ID, shards[0].Unchecked))
 	}
 }
+
+func (f *findings) awaitedArchives(s *Status) {
+	if len(s.AwaitedArchives) > 0 {
+		f.add(fmt.Sprintf("shards that have restarted stay closed, since a standby of archive %s may have been promoted meanwhile: "+
+			"start its `catena backup --follow`, or if you are sure that none was, run `catena thaw --without-archiver`", Some(s.AwaitedArchives)))
+	}
+}

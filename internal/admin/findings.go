@@ -157,6 +157,7 @@ func (s *Status) Findings() []string {
 		groups := s.ByCondition()
 		stuck, changing := s.Split(groups[Unavailable])
 		f.lostRanges(s)
+		f.awaitedArchives(s)
 		f.access(s)
 		f.shards(stuck, "takes no writes", "take no writes")
 		f.recovery(s)

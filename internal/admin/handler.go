@@ -48,7 +48,10 @@ func Routes(mux *http.ServeMux, b Backend) {
 	mux.HandleFunc("GET "+StatusPath, func(w http.ResponseWriter, r *http.Request) {
 		transport.WriteJSON(w, b.Status(r.Context()))
 	})
-	for _, path := range []string{DestroyedPath, AcceptLossPath, RecoverPath, DiscardPath, DrainPath, UndrainPath, RemovePath, ReplaceMemberPath, RebuildPath, UpgradePath, AddShardsPath} {
+	for _, path := range []string{
+		DestroyedPath, AcceptLossPath, RecoverPath, DiscardPath, DrainPath, UndrainPath, RemovePath, ReplaceMemberPath, RebuildPath, UpgradePath, AddShardsPath,
+		StandbyPath, NoStandbyPath, ArchiveOpenPath, CedePath,
+	} {
 		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) { serveCall(w, r, path, b) })
 	}
 }
@@ -107,6 +110,15 @@ func decodeRequest(path string, body io.Reader) (r Request, err error) {
 	case ReplaceMemberPath:
 		if r.Old == "" || r.New == "" {
 			err = errors.New(`the request needs the addresses "old" and "new"`)
+		}
+	case StandbyPath, ArchiveOpenPath:
+		if r.Archive == "" {
+			err = errors.New(`the request needs an "archive"`)
+		}
+	case NoStandbyPath:
+	case CedePath:
+		if r.Promotion == "" {
+			err = errors.New(`the request needs a "promotion"`)
 		}
 	default:
 		if r.Node == "" {

@@ -42,6 +42,9 @@ type Status struct {
 	LostRanges []cluster.HashRange `json:"lost_ranges,omitempty"`
 	// NoneToSpare says why the stop of a node closes shards even while all is well, if it does.
 	NoneToSpare string `json:"none_to_spare,omitempty"`
+	// Standbys lists the archives that a standby follows, and AwaitedArchives those for whose archivers a shard stays sealed.
+	Standbys        []string `json:"standby_archives,omitempty"`
+	AwaitedArchives []string `json:"awaited_archives,omitempty"`
 	// Problem says in plain words what is wrong with the cluster, if anything.
 	Problem    string          `json:"problem,omitempty"`
 	Membership []ServiceMember `json:"membership"`
@@ -163,6 +166,8 @@ type Shard struct {
 	Forced bool `json:"forced,omitempty"`
 	// LastFrozen says that the last of its freezes and thaws was a freeze, even if it has lost that with its data.
 	LastFrozen bool `json:"last_frozen,omitempty"`
+	// Switches counts those that the service has stored.
+	Switches uint64 `json:"switches,omitzero"`
 	// Cessions are the promotions that the service knows the cluster to have ceded to.
 	Cessions cluster.Cessions `json:"cessions,omitempty"`
 	// Ranges has those that have come to the shard or gone from it.
@@ -225,6 +230,7 @@ func Describe(m *cluster.Map) *Status {
 func describeShard(c *cluster.Config, replicas int) Shard {
 	s := Shard{ID: c.Shard, Epoch: c.Epoch, Members: []Member{}, Open: c.Open, Available: c.Open, Sealed: c.Recovery != nil, Forced: c.LostIn != 0, LastFrozen: c.LastFrozen, Cessions: c.Cessions}
 	s.Whole, s.Ranges, s.Moving = c.Whole(replicas), c.Ranges, c.Spell.Moving()
+	s.Switches = c.Switches
 	for _, m := range c.Members {
 		member := Member{Node: m.Node, State: m.Role}
 		if m.Role == cluster.StandIn {

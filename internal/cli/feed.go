@@ -58,6 +58,9 @@ func (c *feedCommand) Run(ctx context.Context, console *Console) error {
 			} else if !held {
 				console.note("catena: warning: no shard kept changes for %v", c.Release)
 			}
+			if err := heads.ForgetStandbys(ctx, string(c.Release)); err != nil {
+				return err
+			}
 		}
 		reaches, err := heads.Feed(ctx, settings)
 		switch {
@@ -69,6 +72,11 @@ func (c *feedCommand) Run(ctx context.Context, console *Console) error {
 		describeFeed(console, reaches)
 		for _, slot := range control.Archives(reaches) {
 			console.confirm("it keeps every change since %s for %v, whatever the size, until `%s`", feedTime(slot.Time), slot.Archive, slot.Archive.ReleaseCommand())
+		}
+		for _, id := range heads.Newest().Standbys {
+			if archive := changes.ArchiveID(id); archive != c.Release {
+				console.confirm("%v has a standby, so after a restart the cluster waits for its archiver, until `%s`", archive, archive.ReleaseCommand())
+			}
 		}
 		return nil
 	})

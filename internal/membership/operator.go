@@ -122,6 +122,18 @@ func decideCall(p *plan.Planner, path string, r admin.Request) (*state.Change, e
 	if err := cmp.Or(p.Rebuilder.Halted(), p.Upgrader.BelowLowest()); err != nil {
 		return nil, err
 	}
+	// These speak of no node or shard, so no change of one overtakes them.
+	switch path {
+	case admin.StandbyPath:
+		return p.Commands.NoteStandby(r.Archive)
+	case admin.NoStandbyPath:
+		return p.Commands.ForgetStandbys(r.Archive), nil
+	case admin.ArchiveOpenPath:
+		p.Commands.NoteOpen(r.Archive, r.Seen)
+		return nil, nil
+	case admin.CedePath:
+		return p.Commands.Cede(r.Promotion)
+	}
 	if r.Follows == 0 || path == admin.AddShardsPath {
 		// The command of release 0.6.0 names no version, and a number of shards is right at any.
 		return decideWord(p, path, r)

@@ -67,6 +67,7 @@ func (s *service) describe(leading bool, members ...admin.ServiceMember) *admin.
 	all := s.state.Delta(0)
 	status := admin.Describe((*cluster.Map)(nil).With(all))
 	status.Current, status.Removed, status.Membership = leading && s.planner != nil, all.Removed, members
+	status.Standbys = s.state.Standbys()
 	planner := s.planner
 	if !status.Current {
 		planner = plan.NewPlanner(s.state, s.options.Planning(), s.now())
@@ -95,6 +96,7 @@ func (s *service) describe(leading bool, members ...admin.ServiceMember) *admin.
 	}
 	status.Upgrade = describeUpgrade(planner, all.Levels, status)
 	status.LostRanges, status.NoneToSpare = planner.Status.LostRanges(), planner.Status.NoneToSpare()
+	status.AwaitedArchives = planner.Status.AwaitedArchives()
 	status.Ready, status.Whole = true, len(status.LostRanges) == 0
 	for i := range status.Shards {
 		shard := &status.Shards[i]

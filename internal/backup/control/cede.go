@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 
+	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/backup/retry"
@@ -57,6 +58,7 @@ func (c *Cluster) Cede(ctx context.Context, to cluster.Promotion) (ceded bool, _
 	if !news.Ceded() {
 		return false, nil
 	}
+	c.offerCession(ctx, to)
 	err = c.UntilAllKnown(func() (int, error) {
 		answers := make([]protocol.RestoreAnswer, c.Shards)
 		err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
@@ -71,7 +73,31 @@ func (c *Cluster) Cede(ctx context.Context, to cluster.Promotion) (ceded bool, _
 		}
 		return named, err
 	})
+	if err == nil {
+		err = c.StoreCession(ctx, to)
+	}
 	return news.Ceded(), err
+}
+
+// TakesCessions reports whether the service can be told of a promotion directly. Otherwise it hears of one from the shards.
+func (c *Cluster) TakesCessions() bool {
+	status := c.Newest()
+	return status.Current && status.Level >= release.Level4
+}
+
+// offerCession closes even the shards that are down. Only the status tells what has come of it.
+func (c *Cluster) offerCession(ctx context.Context, to cluster.Promotion) {
+	if c.TakesCessions() && !c.Newest().Shards[0].Cessions.Has(cluster.Cession{To: to}) {
+		ctx, cancel := context.WithTimeout(ctx, tellFor)
+		defer cancel()
+		_ = c.Operator.Call(ctx, admin.CedePath, admin.Request{Promotion: to})
+	}
+}
+
+// StoreCession returns once the membership service has stored a promotion for every shard.
+func (c *Cluster) StoreCession(ctx context.Context, to cluster.Promotion) error {
+	c.offerCession(ctx, to)
+	return c.awaitStored(ctx, func(s admin.Shard) bool { return s.Cessions.Has(cluster.Cession{To: to}) })
 }
 
 // Site returns the addresses of the cluster's nodes and members, by which a promotion can find it later.

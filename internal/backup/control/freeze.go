@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/catena/internal/admin"
 	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/parallel"
@@ -17,7 +18,7 @@ import (
 	"example.com/catena/internal/storage/store/record"
 )
 
-// Freeze returns once every shard has committed an entry after which it records no request.
+// Freeze returns once every shard has committed an entry after which it records no request, and the membership service has stored that.
 func (c *Cluster) Freeze(ctx context.Context) error { return c.switchAll(ctx, record.Freeze, nil) }
 
 // Thawing says which closed shards a thaw opens, beside the frozen ones.
@@ -26,6 +27,8 @@ type Thawing struct {
 	WithoutRestore bool
 	// TakeBack gives up every promotion that the cluster is seen to have ceded to. It fails if there has never been one.
 	TakeBack bool
+	// WithoutArchiver opens those that wait to hear whether a standby has been promoted.
+	WithoutArchiver bool
 }
 
 // Thaw lets every shard take writes again. It refuses a cluster that would stay closed.
@@ -40,6 +43,14 @@ func (c *Cluster) Thaw(ctx context.Context, how Thawing) error {
 		takeBack = known.TakenBack()
 	case known.Ceded():
 		return errCeded
+	}
+	if how.WithoutArchiver && !c.Newest().Current {
+		return errors.New("only the membership service can end the wait for an archiver, and it has no quorum")
+	} else if how.WithoutArchiver || how.TakeBack && known.Ceded() && c.Newest().Current {
+		// The archive of a promotion is closed for good.
+		if err := c.ForgetStandbys(ctx, ""); err != nil {
+			return err
+		}
 	}
 	var access []cluster.Access
 	for shard, origin := range seen {
@@ -127,6 +138,7 @@ func (c *Cluster) switchAll(ctx context.Context, kind record.SwitchKind, takeBac
 // switchKnown returns the number of shards, going by their range tables.
 func (c *Cluster) switchKnown(ctx context.Context, kind record.SwitchKind, takeBack cluster.Cessions) (int, error) {
 	access, named := make([]cluster.Access, c.Shards), make([]int, c.Shards)
+	switches := make([]uint64, c.Shards)
 	err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
 		var now protocol.RestoreAnswer
 		if err := c.Post(ctx, client, shard, nil, &now); err != nil {
@@ -147,7 +159,7 @@ func (c *Cluster) switchKnown(ctx context.Context, kind record.SwitchKind, takeB
 		if now.Frozen != (kind == record.Freeze) || kind == record.OpenEmpty && now.Stage == record.Empty {
 			return errSwitching
 		}
-		named[shard] = now.Shards
+		named[shard], switches[shard] = now.Shards, now.Switches
 		return nil
 	})
 	if err == nil {
@@ -157,8 +169,31 @@ func (c *Cluster) switchKnown(ctx context.Context, kind record.SwitchKind, takeB
 		return 0, fmt.Errorf("%w\nSome shards may be frozen and others not. Run `catena freeze` or `catena thaw` again", err)
 	} else if closed := whyClosed(access); kind == record.Thaw && closed != nil {
 		return 0, fmt.Errorf("%w\nAny shards that are not closed have been thawed", closed)
+	} else if kind == record.Freeze {
+		if err := c.awaitStored(ctx, func(s admin.Shard) bool { return hasFreeze(s, switches) }); err != nil {
+			return 0, fmt.Errorf("the shards are frozen, but %w; run `catena freeze` again", err)
+		}
 	}
 	return slices.Max(named), nil
+}
+
+// hasFreeze goes by the last switch alone if the status has no count, as that of release 0.8.0.
+func hasFreeze(s admin.Shard, switches []uint64) bool {
+	return int(s.ID) >= len(switches) || s.Switches >= max(switches[s.ID], 1) || s.Switches == 0 && s.LastFrozen
+}
+
+// ErrNotStored is for a freeze or a cession that only the shards' logs have.
+var ErrNotStored = errors.New("the membership service has not stored that, so a shard that lost its disks would serve again")
+
+// awaitStored returns once the service has stored something for every shard.
+func (c *Cluster) awaitStored(ctx context.Context, stored func(admin.Shard) bool) error {
+	return c.Persist(ctx, func() error {
+		_, _ = c.renew(ctx) // An older status shows no more than is stored.
+		if slices.ContainsFunc(c.Newest().Shards, func(s admin.Shard) bool { return !stored(s) }) {
+			return ErrNotStored
+		}
+		return nil
+	})
 }
 
 // checkSwitched comes after all shards have switched. So a freeze and a thaw that both pass it came in one order on every shard.

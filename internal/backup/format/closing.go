@@ -19,6 +19,9 @@ func (e ClosedError) Error() string {
 	return fmt.Sprintf("the archive %v is closed, since its standby %s has been promoted", e.archive.Target, e.Promotion().Heir())
 }
 
+// Archive returns the archive's ID.
+func (e ClosedError) Archive() string { return e.archive.ID }
+
 // Promotion returns the latest. An entry of release 0.7.0 names only its standby.
 func (e ClosedError) Promotion() cluster.Promotion {
 	return cmp.Or(e.last.Promotion, cluster.Promotion(e.last.Heirs[len(e.last.Heirs)-1].Cluster))

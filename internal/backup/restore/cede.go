@@ -45,7 +45,7 @@ var errCededMeanwhile = errors.New("it has ceded to this standby, and has had an
 
 // cede makes final the freezes that the inquiry saw. It fails if any shard may have taken a write since, or has ceded to another.
 func (c rival) cede(ctx context.Context, to cluster.Promotion, notes io.Writer) error {
-	if c.MayCede() != nil || len(c.frozen) == 0 {
+	if c.MayCede() != nil || len(c.frozen) == 0 && !c.TakesCessions() {
 		return nil
 	}
 	err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
@@ -66,6 +66,12 @@ func (c rival) cede(ctx context.Context, to cluster.Promotion, notes io.Writer) 
 	if err != nil {
 		return fmt.Errorf("cluster %s has not ceded its place: %w\nIt may serve no call all the same. Run this command again, or give the promotion up there with `catena thaw`, which says if it needs --take-back", c.ID, err)
 	}
+	if err := c.StoreCession(ctx, to); err != nil {
+		return fmt.Errorf("%d of the %d shards of cluster %s have ceded their place, but %w", len(c.frozen), c.Shards, c.ID, err)
+	}
 	fmt.Fprintf(notes, "cluster %s has ceded its place: %d of its %d shards serve no call until `catena thaw --take-back`\n", c.ID, len(c.frozen), c.Shards)
+	if len(c.frozen) < c.Shards {
+		fmt.Fprintln(notes, "the others close when they hear from its membership service")
+	}
 	return nil
 }

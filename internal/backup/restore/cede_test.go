@@ -78,11 +78,15 @@ func TestAPromotionClosesTheOldClusterUntilItIsTakenBack(t *testing.T) {
 }
 
 func (s *site) restart(t *testing.T) {
+	s.boot(t)
+	s.run("wait")
+}
+
+func (s *site) boot(t *testing.T) {
 	for _, p := range append(s.Members(), s.Nodes()...) {
 		check(t, p.Start())
 	}
 	check(t, s.WaitUp(t.Context()))
-	s.run("wait")
 }
 
 func TestAThawSinceTheProofFailsThePromotion(t *testing.T) {
@@ -186,7 +190,7 @@ func TestOneTakeBackCoversARepeatedPromotion(t *testing.T) {
 	old.KillAll()
 	s.run("promote", dir, "--accept-loss")
 	s.run("promote", dir, "--accept-loss")
-	old.restart(t)
+	old.restartToWait(t)
 	archiver.Signal(syscall.SIGCONT)
 	archiver.endsWith("has ceded its place")
 	old.run("thaw", "--take-back")

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/protocol/cluster"
@@ -106,6 +107,8 @@ func (r *replay) proveEnd(ctx context.Context, last *format.Entry, base uint64) 
 	for _, other := range q.rivals {
 		if err := other.cede(ctx, promotion, r.Progress); errors.Is(err, errCededMeanwhile) {
 			return r.proveEnd(ctx, last, base)
+		} else if errors.Is(err, control.ErrNotStored) && r.AcceptLoss && ctx.Err() == nil {
+			fmt.Fprintln(r.Progress, err)
 		} else if err != nil {
 			return 0, "", err
 		}

@@ -105,7 +105,7 @@ func TestAFreezeOutlastsEveryFailure(t *testing.T) {
 
 	s.run("wait")
 	testcluster.Kill(s.Members()...)
-	s.run("freeze")
+	s.freezeWithoutService()
 	expectFrozen("without a membership service")
 	s.backup()
 	check(t, errors.Join(s.StartAll(), s.WaitWhole(t.Context())))

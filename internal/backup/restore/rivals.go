@@ -68,6 +68,8 @@ func (r *replay) inquire(ctx context.Context, q *inquiry, last *format.Entry, ba
 		q.doubts = append(q.doubts, fmt.Errorf("the old cluster is frozen, but %w", err))
 	} else if err := old.MayCede(); err != nil {
 		q.doubts = append(q.doubts, fmt.Errorf("the old cluster still answers reads, and any thaw would open it: %w", err))
+	} else if status := old.Newest(); !status.Current || status.Rebuild != nil {
+		q.doubts = append(q.doubts, errors.New("the old cluster's membership service cannot store that it has ceded, so a shard that lost its disks would serve again"))
 	}
 	for _, promotion := range q.cessions().Standing() {
 		heir := promotion.Heir()

@@ -39,6 +39,8 @@ func StandBy(ctx context.Context, c *control.Cluster, a *format.Archive) error {
 	} else if err := r.chooseBase(ctx); err != nil {
 		return err
 	}
+	announced, stop := r.announce(ctx)
+	defer stop()
 	loan := a.BorrowFor(ctx, string(c.ID), r.base.Number)
 	defer loan.Leave()
 	if err := r.loadBase(ctx); err != nil {
@@ -60,6 +62,7 @@ func StandBy(ctx context.Context, c *control.Cluster, a *format.Archive) error {
 		case err == nil && !caughtUp:
 			caughtUp = true
 			loan.End(ctx)
+			<-announced
 			fmt.Fprintf(a.Progress, "the standby has all up to %s, and follows the archive\n", format.LastInstant(r.reached.Load()))
 		case err == nil:
 			trouble.Over("the standby goes on")

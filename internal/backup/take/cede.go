@@ -24,7 +24,11 @@ func cedeTo(ctx context.Context, c *control.Cluster, closed format.ClosedError, 
 	trouble := retry.Complainer{Notes: notes}
 	for {
 		// An interruption lets the attempt end.
-		switch ceded, err := c.Cede(context.WithoutCancel(ctx), closed.Promotion()); {
+		ceded, err := c.Cede(context.WithoutCancel(ctx), closed.Promotion())
+		if err == nil && !ceded {
+			err = c.ForgetStandbys(ctx, closed.Archive())
+		}
+		switch {
 		case err == nil && ceded:
 			return errHasCeded
 		case err == nil:

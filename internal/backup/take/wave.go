@@ -37,6 +37,12 @@ func (f *follower) wave(ctx context.Context, e *format.Entry) error {
 	if err := takeReads(e, reads); err != nil {
 		return err
 	}
+	stuck := slices.ContainsFunc(e.Places, func(p format.Place) bool { return p.Stuck })
+	if stuck {
+		f.Refresh(ctx)
+	}
+	// The entry shows that no promotion had closed the archive by the time of this status.
+	seen := f.Newest()
 	for err = f.Add(ctx, e); err != nil; err = f.Add(ctx, e) {
 		if errors.Is(err, format.ErrEntryTaken) {
 			return f.overtaken(ctx)
@@ -45,7 +51,10 @@ func (f *follower) wave(ctx context.Context, e *format.Entry) error {
 		}
 		f.trouble.Say("the archive cannot be written", err)
 	}
-	behind, stuck := slices.ContainsFunc(e.Places, func(p format.Place) bool { return p.Behind }), slices.ContainsFunc(e.Places, func(p format.Place) bool { return p.Stuck })
+	if err := f.NoteOpen(ctx, f.Archive.ID, seen); err != nil {
+		f.trouble.Say("the cluster waits to hear that the archive is open", err)
+	}
+	behind := slices.ContainsFunc(e.Places, func(p format.Place) bool { return p.Behind })
 	if last := f.last.Swap(e); e.IsAhead() && !last.IsAhead() {
 		fmt.Fprintf(f.Progress, "the cluster's time has leapt to %s, and later writes have about that time until the clocks pass it\n", format.LastInstant(e.Through))
 	}

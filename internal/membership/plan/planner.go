@@ -44,6 +44,7 @@ func NewPlanner(current *state.State, options Options, now time.Duration) *Plann
 		nodes:    map[cluster.NodeName]*node{},
 		rolls:    map[string]*roll{},
 		awaited:  map[cluster.ShardID]*shard{},
+		openAt:   map[string]cluster.MapVersion{},
 		random:   rand.New(rand.NewPCG(uint64(current.Version()), 0)),
 	}}
 	p.connectJobs()

@@ -25,6 +25,8 @@ type recoverer struct {
 type shardRecovery struct {
 	// memos are gathered only while the record is Unsure.
 	memos []memo
+	// readyAt is the version since which the shard could go on from folders alone, while it waits for an archiver. Otherwise it is zero.
+	readyAt cluster.MapVersion
 }
 
 // seal fences the shard under a new number, and asks everyone who may hold a piece.
@@ -65,6 +67,8 @@ func (j *recoverer) blank(s *shard) *node {
 
 // recover takes the next step for a sealed shard.
 func (j *recoverer) recover(s *shard) {
+	readyAt := cmp.Or(s.readyAt, j.synced)
+	s.readyAt = 0
 	j.keepEvidence(s)
 	if a := s.record.Config.Recovery.Assembly; a != nil {
 		j.watchAssembly(s, a)
@@ -94,6 +98,10 @@ func (j *recoverer) recover(s *shard) {
 	}
 	if assembly == nil {
 		j.retry(s, j.options.Patience/4)
+		return
+	}
+	if !t.survivor && len(j.awaitedArchives(s, readyAt)) > 0 {
+		s.readyAt = readyAt
 		return
 	}
 	j.edit(s, func(r *state.ShardRecord) {

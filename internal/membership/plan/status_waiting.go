@@ -78,6 +78,10 @@ func (j *Status) explainRecovery(s *shard, e *Explanation) {
 		}
 		return
 	}
+	if len(j.awaitedArchives(s, s.readyAt)) > 0 {
+		e.note("a standby may have been promoted meanwhile, so it waits for `catena backup --follow`, or for `catena thaw --without-archiver`")
+		return
+	}
 	t := j.recoverer.tally(s)
 	_, obstacle := t.assemble(s)
 	absent := slices.Clone(t.unreported)

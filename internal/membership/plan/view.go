@@ -41,6 +41,8 @@ type view struct {
 	restart restart
 	// cessions are all that this leader has been shown.
 	cessions cluster.Cessions
+	// openAt has, for each archive with a standby, the last version after which its archiver has told this leader that it was open.
+	openAt map[string]cluster.MapVersion
 
 	// dirty shards are decided at the next Plan, and sleeping ones when due.
 	dirty, sleeping []*shard

@@ -35,4 +35,6 @@ type Change struct {
 	Rebuild *cluster.Binding `json:"rebuild,omitempty"`
 	// Levels raise the state's, where they are higher.
 	Levels release.Levels `json:"levels,omitzero"`
+	// Standbys, if not nil, replaces State.Standbys. It needs level 4.
+	Standbys *[]string `json:"standbys,omitempty"`
 }

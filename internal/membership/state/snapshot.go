@@ -15,14 +15,15 @@ import (
 type snapshot struct {
 	Format int `json:"format"`
 	cluster.Binding
-	Version cluster.MapVersion        `json:"version"`
-	Levels  release.Levels            `json:"levels,omitzero"`
-	Clock   time.Duration             `json:"clock_ns,omitempty"`
-	Behind  string                    `json:"behind,omitempty"`
-	Forked  []cluster.ShardID         `json:"forked,omitempty"`
-	Nodes   []versioned[*NodeRecord]  `json:"nodes"`
-	Shards  []versioned[*ShardRecord] `json:"shards"`
-	Pasts   map[cluster.ShardID]Past  `json:"pasts,omitempty"`
+	Version  cluster.MapVersion        `json:"version"`
+	Levels   release.Levels            `json:"levels,omitzero"`
+	Clock    time.Duration             `json:"clock_ns,omitempty"`
+	Behind   string                    `json:"behind,omitempty"`
+	Forked   []cluster.ShardID         `json:"forked,omitempty"`
+	Nodes    []versioned[*NodeRecord]  `json:"nodes"`
+	Shards   []versioned[*ShardRecord] `json:"shards"`
+	Pasts    map[cluster.ShardID]Past  `json:"pasts,omitempty"`
+	Standbys []string                  `json:"standbys,omitempty"`
 }
 
 // MarshalJSON encodes a snapshot. Equal states give equal bytes.
@@ -34,7 +35,7 @@ func (s *State) Snapshot() func() ([]byte, error) {
 	for id, p := range s.pasts {
 		pasts[id] = slices.Clone(p)
 	}
-	snap := snapshot{formatAt(s.levels.Pinned), s.binding, s.version, s.levels, s.clock, s.behind, s.forked, s.nodes.after(0), s.shards.after(0), pasts}
+	snap := snapshot{formatAt(s.levels.Pinned), s.binding, s.version, s.levels, s.clock, s.behind, s.forked, s.nodes.after(0), s.shards.after(0), pasts, s.standbys}
 	return func() ([]byte, error) { return json.Marshal(snap) }
 }
 
@@ -46,7 +47,7 @@ func (s *State) UnmarshalJSON(data []byte) error {
 	if err := cmp.Or(CheckFormat("snapshot", snap.Format), err, CheckSettings(snap.Settings)); err != nil {
 		return err
 	}
-	next := State{binding: snap.Binding, version: snap.Version, levels: snap.Levels, clock: snap.Clock, behind: snap.Behind, forked: snap.Forked, pasts: snap.Pasts}
+	next := State{binding: snap.Binding, version: snap.Version, levels: snap.Levels, clock: snap.Clock, behind: snap.Behind, forked: snap.Forked, pasts: snap.Pasts, standbys: snap.Standbys}
 	for _, n := range snap.Nodes {
 		if n.Record == nil || !next.nodes.accepts(n.Version, snap.Version) {
 			return errors.New("the membership snapshot holds a damaged node record")

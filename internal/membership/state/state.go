@@ -27,6 +27,8 @@ type State struct {
 	shards history[cluster.ShardID, *ShardRecord]
 	pasts  map[cluster.ShardID]Past
 	turns  turns
+	// standbys is never changed in place.
+	standbys []string
 }
 
 // MaxReplicas keeps a chain, joiners included, within the 64 bits in which the planner notes its faulty members.
@@ -109,6 +111,9 @@ func (s *State) WhyBehind() string { return s.behind }
 // Forked lists in order the shards that a halted service has closed.
 func (s *State) Forked() []cluster.ShardID { return s.forked }
 
+// Standbys lists in order the archives that a standby follows.
+func (s *State) Standbys() []string { return s.standbys }
+
 // Apply makes the change, or returns an error and changes nothing.
 func (s *State) Apply(c *Change) error {
 	if err := CheckFormat("change", c.Format); err != nil {
@@ -139,7 +144,10 @@ func (s *State) Apply(c *Change) error {
 	}
 	s.version, s.behind, s.forked = s.version+1, c.Behind, c.Forked
 	if c.Rebuild != nil {
-		*s = State{binding: *c.Rebuild, version: c.Rebuild.Generation.FirstVersion()}
+		*s = State{binding: *c.Rebuild, version: c.Rebuild.Generation.FirstVersion(), standbys: s.standbys}
+	}
+	if c.Standbys != nil {
+		s.standbys = *c.Standbys
 	}
 	s.levels = s.levels.Join(c.Levels)
 	for _, n := range c.Nodes {
