@@ -23,6 +23,8 @@ type service struct {
 	// lastMap was made from mapped.
 	lastMap *cluster.Map
 	mapped  *state.State
+	// beforeChange, if not nil, sees each change that is about to be applied.
+	beforeChange func(*state.Change)
 }
 
 type command func(*plan.Planner) (*state.Change, error)
@@ -174,6 +176,9 @@ func (sv *service) order(c command) { sv.commands = append(sv.commands, c) }
 func (sv *service) commitChange(change *state.Change) {
 	for _, record := range change.Shards {
 		sv.growTo(record.Config.Shard)
+	}
+	if sv.beforeChange != nil {
+		sv.beforeChange(change)
 	}
 	sv.disaster.observeProofs(change)
 	levels := sv.state.Levels()
