@@ -51,7 +51,7 @@ Nothing leaves it by age, since a standby whose command is down can still be pro
 
 ## What it costs
 
-- After a stop of a whole chain, the shard opens only with the archiver's next entry.
+- After a stop of a whole chain, the shard opens only with the archiver's next entry. Three nodes with four shards booted in memory, together with their archiver, five times each way. The first write came after 0.22 to 0.60 s without a standby. With one it came after 1.2 to 1.3 s, and once after 0.24 s. In eight boots without an archiver no write passed in 10 s, and one did within 0.16 s of its start.
 - If the archiver or its store is down then, the shard stays closed until an operator acts. The alert for unavailable shards fires, and the status names the command.
 - With `--replicas 1`, one node's restart is the stop of whole chains. With more, it costs nothing, and nor does a restart of any members.
 - A standby that was given up leaves its archive on the list. `catena feed` shows that.
