@@ -51,12 +51,7 @@ func refusalIn(ruling ids.Ruling) error {
 	return declined(wire.AppendBeginAt(appendFailure(nil, refusal), int64(ruling.Offer)))
 }
 
-func (r *request) asCall() ids.Call {
-	if len(r.Name) == 0 {
-		return ids.Call{Kind: r.Kind, Spans: r.Spans, Began: ids.Millis(r.Expiring.Millis())}
-	}
-	return ids.Call{Kind: r.Kind, Named: true, Spans: r.Spans, Began: ids.Millis(r.Began), Dated: !r.undated(), Keep: ids.Millis(r.Keep)}
-}
+func (r *request) asCall() ids.Call { return ids.CallOf(&r.Request) }
 
 // shardState has nothing of any one ID.
 func (x *callExecution) shardState() ids.State {

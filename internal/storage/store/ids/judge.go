@@ -17,6 +17,17 @@ type Call struct {
 	Keep Millis
 }
 
+// CallOf returns that of a request.
+func CallOf(r *wire.Request) Call {
+	if len(r.Name) == 0 {
+		return Call{Kind: r.Kind, Spans: r.Spans, Began: Millis(r.Expiring.Millis())}
+	}
+	return Call{Kind: r.Kind, Named: true, Spans: r.Spans, Began: Millis(r.Began), Dated: !IsUndated(r), Keep: Millis(r.Keep)}
+}
+
+// IsUndated reports whether a request does not say when its call began.
+func IsUndated(r *wire.Request) bool { return r.Undated || r.Began == 0 }
+
 // State is what a shard has that bears on one ID, after it has logged any end that is due.
 type State struct {
 	// Time is the shard's, and Clock that of the head alone.

@@ -41,7 +41,7 @@ func LifeOf(r *wire.Request, sent int64, replaces *wire.Value) (life cross.Life)
 	if len(r.Name) == 0 {
 		return life
 	}
-	undated := r.Undated || r.Began == 0
+	undated := ids.IsUndated(r)
 	if life.Began = r.Began; undated {
 		life.Began = max(sent, 1)
 	}
