@@ -109,12 +109,14 @@ groups:
           summary: "{{ $value }} shards still turn writes away: {{ $labels.access }}"
           description: "Unless a freeze or a restore is under way, catena status names the command that opens them."
       - alert: CatenaArchiveBehind
-        # A node forgets both times at a restart.
+        # A node forgets these times at a restart. One of release 0.8.0 shows only the last, for all archives together.
         expr: >-
           time() - (
             max by (archive) (max_over_time(catena_archive_lacks_since_timestamp_seconds[1d])) > 0
             unless max by (archive) (max_over_time(catena_archive_lacks_since_timestamp_seconds[1d]))
               < max by (archive) (max_over_time(catena_archive_released_timestamp_seconds[1d]))
+            or max(max_over_time(catena_archive_timestamp_seconds[1d])) > 0
+              unless on () max_over_time(catena_archive_lacks_since_timestamp_seconds{archive!=""}[1d])
           ) > 120
         labels: {severity: page}
         annotations:

@@ -103,6 +103,15 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="CatenaArchiveDamaged"})', eval_time: 3m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="CatenaArchiveDamaged",alertstate="firing"})', eval_time: 60m, exp_samples: [{value: 1}]}
+  - name: an archive that stops pages beside nodes of release 0.8.0, and a new one that has not heard of it
+    interval: 1m
+    input_series:
+      - {series: 'catena_archive_timestamp_seconds{instance="old"}', values: 0+60x10 600x10}
+      - {series: 'catena_archive_timestamp_seconds{instance="new"}', values: 0x20}
+      - {series: 'catena_archive_lacks_since_timestamp_seconds{instance="new"}', values: 0x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="CatenaArchiveBehind"})', eval_time: 11m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="CatenaArchiveBehind",alertstate="firing"})', eval_time: 15m, exp_samples: [{value: 1}]}
   - name: an archive that stops pages through restarts, and a standby gets a ticket only when it lags
     interval: 1m
     input_series:
@@ -110,6 +119,7 @@ tests:
       - {series: 'catena_archive_lacks_since_timestamp_seconds{instance="n1",archive="running"}', values: 0+60x210}
       - {series: 'catena_archive_lacks_since_timestamp_seconds{instance="n1",archive="released"}', values: 0+60x10 0x200}
       - {series: 'catena_archive_released_timestamp_seconds{instance="n1",archive="released"}', values: 0x10 630x200}
+      - {series: 'catena_archive_timestamp_seconds{instance="n2"}', values: 60x210}
       - {series: 'catena_shard_oldest_hold_seconds{instance="s1",shard="1"}', values: 0+60x210}
       - {series: 'catena_standby_timestamp_seconds{instance="s1"}', values: 0+60x180 10800x30}
       - {series: 'catena_cluster_restricted_shards{instance="m1",access="restoring"}', values: 8x210}
