@@ -27,7 +27,7 @@ Refusing only the steps that change something looked kinder. But the `promote` o
 | Take only empty partitions | An interrupted import could not go on |
 | **Compare the keys with what an interruption can leave** | No state, and one more read for each partition |
 
-**What stays open:** a partition that has lost every key of one of the import's commits, and gained none, looks like one that never had them. That is also how a cleared or lost partition looks, which must take its export. Only a mark that outlives all keys and IDs could tell them apart.
+That choice was broken three ways, and [a claim has replaced it](import-claims.md).
 
 ## Clocks
 

@@ -6,10 +6,10 @@ Area: backups and archives. State: fixed.
 
 **Cause:** the import only looked for keys with other values. It counted IDs with another outcome, and went on.
 
-**Fix:** before it stores anything, an import with IDs refuses a named ID that both clusters have applied in different runs, and a missing key in a partition that has changed. `--merge` overrules both. A partition's copy goes only into an empty one, so it doubles only what the cluster's own run of an ID has paid to guests. It refuses that, unless it has `--split-commits`.
+**Fix:** before it stores anything, an import with IDs refuses a named ID that both clusters have applied in different runs, and any change to a partition that has a history. `--merge` overrules both. A partition's copy goes only into an empty one, so it doubles only what the cluster's own run of an ID has paid to guests. It refuses that, unless it has `--split-commits`.
 
-An interrupted import must still run again. We thought of a row that marks an import in each partition, but that is new state, and outlives the import if the command is killed. The keys tell enough: an interruption leaves whole commits, and no key that the export lacks. They cannot tell a partition that has lost all of such a commit's keys and gained none, as one that was cleared. That must take the import, since it is how a lost partition comes back. An export with `--no-ids` looks like plain keys, and is not judged.
+The first fix guessed the history from the keys, and a second model tester broke it: by a trade between the check and the store, and by selling a key that was alone in its batch. `--overwrite` also still gave spent gold back. Now [an import claims its partitions, and knows what it has stored](../import-claims.md).
 
-**Test:** `TestAnImportRefusesWhatWouldExistTwice`.
+**Test:** `TestAnImportRefusesWhatWouldExistTwice` and `TestAnImportStoresEachKeyOnceBesideTrades`. What is left is marked in `TestAnImportRefusesAPartitionThatWasEmptiedLongAgo`.
 
-**Cost:** a cut and a scan of the target's named IDs, one more read for each partition, and about 50 bytes of memory for each named ID. `--overwrite` alone no longer skips the comparison of an export.
+**Cost:** up to three cuts with a scan of the target's IDs, and about 50 bytes of memory for each named ID. The target keeps a named ID for each partition and each batch. An export needs `--merge` for any partition that is in use, even if no key is in both.

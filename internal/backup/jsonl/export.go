@@ -92,6 +92,7 @@ func ExportCut(ctx context.Context, c *control.Cluster, cut *control.Cut, out io
 			return flush(format.Records(block, func(r *record.Row, _ []byte) error {
 				switch {
 				case partition != "" && string(r.Partition) != partition:
+				case r.Kind == record.NamedIDRow && isOwnID(r.Name):
 				case r.Kind == record.KeyRow:
 					return settlements[i].Pass(r, lines.add)
 				case r.Kind == record.ExpiringIDRow:

@@ -41,7 +41,7 @@ type ImportOptions struct {
 // keys. It reads its input up to four times: to check it, to compare it with
 // the cluster, to store its IDs and to store its keys.
 func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, o ImportOptions) (int64, error) {
-	m := &importer{ImportOptions: o, client: client, in: in, repeats: newRepeats(), needs: release.Lowest, bounds: bounds{firstGuest: ids.Never}}
+	m := &importer{ImportOptions: o, client: client, in: in, repeats: newRepeats(), hash: newInputHash(), histories: map[string]history{}, needs: release.Lowest, bounds: bounds{firstGuest: ids.Never}}
 	err := m.check(ctx)
 	if err == nil && m.ids > 0 {
 		if err = o.MayEditIDs(m.needs); err != nil {
@@ -51,11 +51,20 @@ func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, o Impo
 	if err == nil {
 		err = m.findSecondRuns(ctx)
 	}
+	// An input without IDs counts as plain keys, and not as a state.
+	checkKeys, store := m.findClashes, m.store
+	if err == nil && m.ids > 0 && !m.Merge {
+		checkKeys, store = m.checkUsed, m.storeClaimed
+		err = m.findHistories(ctx)
+	}
 	if err == nil {
-		err = m.findClashes(ctx)
+		err = checkKeys(ctx)
 	}
 	if err == nil && !m.bounds.isEmpty() {
 		err = o.WithHeads(func(c *control.Cluster) error { return m.bounds.announce(ctx, c) })
+	}
+	if err == nil {
+		err = m.claimUnused(ctx)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("nothing was imported: %w", err)
@@ -65,12 +74,15 @@ func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, o Impo
 	} else if err != nil {
 		return 0, fmt.Errorf("%w\nThe import is %w: it may have stored some IDs, but no key. Run it again to store all", err, ErrUnfinished)
 	}
-	keys, doneLine, err := m.eachBatch(ctx, "imported", m.store)
+	keys, doneLine, err := m.eachBatch(ctx, "imported", store)
 	if err != nil {
 		return 0, fmt.Errorf("%w\nThe import is %w: the first %d lines are done, and some later ones may be. Run it again to store all", err, ErrUnfinished, doneLine)
 	}
 	if m.spared.Load() > 0 {
 		fmt.Fprintf(m.Progress, "%d keys keep their present values, since their lines have expired\n", m.spared.Load())
+	}
+	if m.replayed.Load() > 0 {
+		fmt.Fprintf(m.Progress, "%d keys had been imported already, and stay as they are now, even if they have gone since. Only --merge stores them again\n", m.replayed.Load())
 	}
 	return keys - m.spared.Load(), nil
 }
@@ -83,6 +95,9 @@ type importer struct {
 	client  *catena.Client
 	in      io.ReadSeeker
 	repeats *repeats
+	hash    *inputHash
+	// histories has the partitions of the keys, for an export that is not merged.
+	histories map[string]history
 	// rows counts the lines of keys, and ids those of IDs.
 	rows atomic.Int64
 	ids  int64
@@ -92,10 +107,13 @@ type importer struct {
 	runs   runs
 	// spared counts the keys that have another value than their expired line.
 	spared atomic.Int64
+	// replayed counts the keys that an earlier run or attempt has stored.
+	replayed atomic.Int64
 }
 
 func (m *importer) check(ctx context.Context) error {
 	defer progress.Show(m.Progress, func() string { return fmt.Sprintf("checked %d keys", m.rows.Load()) })()
+	defer m.hash.finish()
 	return readRows(m.in, m.Into, func(r row) error {
 		if r.isID() {
 			m.bounds.note(r.asID(), m.Into != "")
@@ -106,6 +124,7 @@ func (m *importer) check(ctx context.Context) error {
 		} else {
 			m.rows.Add(1)
 			m.repeats.note(r)
+			m.hash.note(r)
 		}
 		return ctx.Err()
 	})
@@ -160,27 +179,18 @@ func (m *importer) adoptIDs(ctx context.Context) error {
 	return err
 }
 
-// findClashes keeps an import from leaving a mixture of two states. An input without IDs counts as plain keys, and not as a state.
+// findClashes keeps an import from leaving a mixture of two states.
 func (m *importer) findClashes(ctx context.Context) error {
-	mustFit := m.ids > 0 && !m.Merge
-	if m.Overwrite && !mustFit {
+	if m.Overwrite {
 		return nil
 	}
-	found, held := new(clashes), overlaps{of: map[string]*overlap{}}
+	var found clashes
 	_, _, err := m.eachBatch(ctx, "compared", func(ctx context.Context, b *batch) error {
-		missing, other, err := compare(ctx, m.client, b.partition, b.rows)
-		if !m.Overwrite {
-			found.add(slices.DeleteFunc(other, hasExpired))
-		}
-		if mustFit {
-			held.add(b, missing)
-		}
+		_, other, err := compare(ctx, m.client, b.partition, b.rows)
+		found.add(slices.DeleteFunc(other, hasExpired))
 		return err
 	})
-	if err = cmp.Or(err, found.err()); err != nil {
-		return err
-	}
-	return held.check(ctx, m.client)
+	return cmp.Or(err, found.err())
 }
 
 // eachBatch reads the input again, and works on the last line of each key. It
@@ -241,14 +251,11 @@ func (m *importer) toStore(ctx context.Context, partition string, rows []row) ([
 	return missing, found.err()
 }
 
-func (m *importer) commit(ctx context.Context, partition string, rows []row) error {
-	if len(rows) == 0 {
-		return nil
-	}
+func txnOf(partition string, rows []row, overwrite bool) *catena.Txn {
 	txn := catena.NewTxn(partition)
 	for _, r := range rows {
 		key := string(r.key)
-		if !m.Overwrite || hasExpired(r) {
+		if !overwrite || hasExpired(r) {
 			txn.Guard(catena.Absent(key))
 		}
 		if r.value.Kind == wire.Counter {
@@ -260,6 +267,14 @@ func (m *importer) commit(ctx context.Context, partition string, rows []row) err
 			txn.ExpireAt(key, r.expiresAt())
 		}
 	}
+	return txn
+}
+
+func (m *importer) commit(ctx context.Context, partition string, rows []row) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	txn := txnOf(partition, rows, m.Overwrite)
 	_, err := m.client.Commit(ctx, txn)
 	// A conflict after a failover leaves the earlier attempt in doubt, until its ID is resolved. The keys then tell the rest.
 	if e, ok := errors.AsType[*catena.Error](err); ok && e.Outcome == catena.Unknown && e.Reason == catena.ReasonExists {

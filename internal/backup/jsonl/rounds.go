@@ -19,6 +19,8 @@ const (
 	rowOverhead   = 160
 	batchOverhead = 256
 	batchesAtOnce = 64
+	// callsAtOnce is for the small calls that each partition needs.
+	callsAtOnce = 512
 )
 
 // batch is rows of one partition that fit a transaction.
@@ -26,6 +28,8 @@ type batch struct {
 	partition        string
 	rows             []row
 	size, operations int
+	// number is the same in each reading of one input.
+	number int64
 }
 
 // rounds gathers rows into batches, and works on one round of them while the
@@ -37,6 +41,8 @@ type rounds struct {
 	// open has each partition's newest batch.
 	open map[string]*batch
 	size int
+	// made counts the batches of all rounds.
+	made int64
 
 	pending errgroup.Group
 	// doneLine ends the last round that is done. It may be read after finish.
@@ -50,7 +56,8 @@ func (d *rounds) add(ctx context.Context, r row) error {
 		if d.open == nil {
 			d.open = map[string]*batch{}
 		}
-		b = &batch{partition: string(r.partition)}
+		d.made++
+		b = &batch{partition: string(r.partition), number: d.made}
 		d.batches, d.open[b.partition] = append(d.batches, b), b
 		d.size += batchOverhead
 	}

@@ -8,8 +8,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"example.com/catena/internal/backup/control"
-	"example.com/catena/internal/backup/format"
 	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/record"
 )
@@ -34,43 +32,18 @@ func (s *runs) note(id *record.Row) {
 	s.outcomes[hashOf(id.Partition, id.Name)] = xxh3.Hash(id.Value.Bytes)
 }
 
-// othersIn returns the outcomes of those IDs that the cluster has applied, and has stored in other bytes.
-func (s *runs) othersIn(ctx context.Context, c *control.Cluster) (others map[keyHash][]byte, _ error) {
-	cutOf := c.CutAll
-	if s.only != "" {
-		cutOf = func(ctx context.Context) (*control.Cut, error) { return c.CutOwner(ctx, s.only) }
-	}
-	cut, err := cutOf(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer cut.Close()
-	others = map[keyHash][]byte{}
-	take := func(id *record.Row, _ []byte) error {
-		name := hashOf(id.Partition, id.Name)
-		if outcome, has := s.outcomes[name]; has && isRun(id) && outcome != xxh3.Hash(id.Value.Bytes) {
-			others[name] = bytes.Clone(id.Value.Bytes)
-		}
-		return nil
-	}
-	for _, part := range cut.Parts {
-		wanted := engine.Selection{KeysOnly: true, OnlyNamed: true, Partition: []byte(s.only)}
-		if err := part.Scan(ctx, wanted, func(block []byte) error { return format.Records(block, take) }); err != nil {
-			return nil, err
-		}
-	}
-	return others, nil
-}
-
 // findSecondRuns refuses an input if the cluster has applied one of its IDs too, in a run of its own.
 func (m *importer) findSecondRuns(ctx context.Context) error {
 	if m.Merge || len(m.runs.outcomes) == 0 {
 		return nil
 	}
-	var others map[keyHash][]byte
-	err := m.WithHeads(func(c *control.Cluster) (err error) {
-		others, err = m.runs.othersIn(ctx, c)
-		return err
+	// others has the outcomes that the cluster has applied, and has stored in other bytes.
+	others := map[keyHash][]byte{}
+	err := m.eachID(ctx, m.runs.only, engine.Selection{KeysOnly: true, OnlyNamed: true, Partition: []byte(m.runs.only)}, func(id *record.Row) {
+		name := hashOf(id.Partition, id.Name)
+		if outcome, has := m.runs.outcomes[name]; has && isRun(id) && outcome != xxh3.Hash(id.Value.Bytes) {
+			others[name] = bytes.Clone(id.Value.Bytes)
+		}
 	})
 	if err != nil || len(others) == 0 {
 		return err

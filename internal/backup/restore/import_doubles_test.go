@@ -1,17 +1,28 @@
 package restore_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"testing/iotest"
+	"time"
 
 	"example.com/catena"
+	"example.com/catena/internal/backup/control"
+	"example.com/catena/internal/backup/jsonl"
+	"example.com/catena/internal/backup/namedids"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/check/knownbug"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
+	"example.com/catena/internal/dispatch"
 )
 
 func TestAnImportRefusesWhatWouldExistTwice(t *testing.T) {
@@ -69,26 +80,157 @@ func TestAnImportRefusesWhatWouldExistTwice(t *testing.T) {
 		t.Errorf("plain keys give the exit code %d", code)
 	}
 
-	// An import was interrupted after its first commit.
-	var keys strings.Builder
-	for n := range 1200 {
-		fmt.Fprintf(&keys, `{"partition":"wide","key":"%04d","value":""}`+"\n", n)
-	}
-	for site, lines := range map[*site]int{old: 1200, s: 500} {
-		if _, code := site.command(keys.String()[:keys.Len()/1200*lines], io.Discard, "import"); code != 0 {
-			t.Fatalf("plain keys give the exit code %d", code)
+	// It was all that the partition had, by either kind of ID, in the home or in a guest.
+	for i, id := range []catena.ID{catena.NewExpiringID(), catena.NamedID("gift")} {
+		home, guest := fmt.Sprint("home", i), fmt.Sprint("guest", i)
+		s.commit(catena.NewTxn(home).Put("sword", nil).In(guest).Put("shield", nil))
+		files := map[string]string{home: export(s, "--partition", home), guest: export(s, "--partition", guest)}
+		s.commit(catena.NewTxn(home).WithID(id).MoveTo("sword", "market", home).In(guest).MoveTo("shield", "market", guest))
+		for partition, file := range files {
+			refused(fmt.Sprintf("the partition %q", partition), file)
 		}
 	}
-	s.run("import", export(old, "--partition", "wide"))
 
-	t.Run("into a partition that has given its only key away", func(t *testing.T) {
-		s.commit(catena.NewTxn("bob").Put("sword", nil))
-		file := export(s, "--partition", "bob")
-		s.commit(catena.NewTxn("bob").Delete("sword").In("alice").Put("sword", nil))
-		var broken error
-		if _, code := s.command("", io.Discard, "import", file); code == 0 {
-			broken = errors.New("the import has brought the sword back")
+	// It was alone in its batch.
+	wide := catena.NewTxn("wide")
+	for n := range 501 {
+		wide.Put(fmt.Sprintf("%03d", n), nil)
+	}
+	s.commit(wide)
+	file = export(s, "--partition", "wide")
+	s.commit(catena.NewTxn("wide").MoveTo("500", "market", "lot"))
+	refused(`the partition "wide", which lacks the key "500"`, file)
+
+	// It is gold that has been spent.
+	s.commit(catena.NewTxn("purse").Add("gold", 100))
+	file = export(s, "--partition", "purse")
+	s.commit(catena.NewTxn("purse").Spend("gold", 60))
+	refused(`another value for the key "gold"`, file, "--overwrite")
+
+	// Another export has brought it. That import's own IDs stay behind when the partition goes on to a third.
+	s.run("import", file, "--partition", "copy")
+	refused(`the partition "copy"`, export(s, "--partition", "chest"), "--partition", "copy")
+	file = export(s, "--partition", "copy")
+	if s.run("import", file, "--partition", "third"); s.gold("third") != 100 || strings.Contains(string(must(os.ReadFile(file))), "catena-import") {
+		t.Errorf("the third partition has %d gold from %s", s.gold("third"), must(os.ReadFile(file)))
+	}
+}
+
+// passes is an input that calls back before each reading but the first, and reads from what that returns.
+type passes struct {
+	io.Reader
+	next func() io.Reader
+}
+
+func (p *passes) Seek(int64, int) (int64, error) {
+	p.Reader = p.next()
+	return 0, nil
+}
+
+// importWith has the last reading, which stores the keys, come from last. Any of those before it must see all lines.
+func (s *site) importWith(lines, into string, last func() io.Reader) error {
+	var notes lockedNotes
+	in := &passes{strings.NewReader(lines), func() io.Reader {
+		if notes.has("had another outcome") {
+			return last()
 		}
-		knownbug.Shows(t, "an import takes a partition that has lost all its keys for one that never had them", broken)
+		return strings.NewReader(lines)
+	}}
+	_, err := jsonl.Import(s.t.Context(), s.client, in, jsonl.ImportOptions{
+		Into: into, Progress: &notes,
+		MayEditIDs: func(release.Level) error { return nil },
+		WithHeads:  func(use func(*control.Cluster) error) error { return use(s.heads()) },
+		NewEditor: func() *namedids.Editor {
+			return namedids.NewEditor(s.t.Context(), dispatch.Options{Seeds: strings.Split(s.Address(), ","), Timeout: patience, Network: new(transport.Network)})
+		},
 	})
+	return err
+}
+
+type lockedNotes struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (n *lockedNotes) Write(p []byte) (int, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.text.Write(p)
+}
+
+func (n *lockedNotes) has(text string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return strings.Contains(n.text.String(), text)
+}
+
+func TestAnImportStoresEachKeyOnceBesideTrades(t *testing.T) {
+	testcluster.Parallel(t)
+	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1})
+	has := func(partition, key string) bool { return must(s.client.Get(t.Context(), partition, key)).Exists() }
+
+	// Each of these keys is a batch, and the first 64 fill a round.
+	const keys = 66
+	for n := range keys {
+		s.commit(catena.NewTxn("realm").Put(fmt.Sprintf("%02d", n), bytes.Repeat([]byte("x"), 256<<10)))
+	}
+	lines := s.export("--partition", "realm")
+	check(t, s.importWith(lines, "realm", func() io.Reader {
+		s.commit(catena.NewTxn("realm").MoveTo("00", "market", "first"))
+		return strings.NewReader(lines)
+	}))
+	if has("realm", "00") {
+		t.Error("the import has brought back what was sold after its check")
+	}
+
+	err := s.importWith(lines, "copy", func() io.Reader {
+		return io.MultiReader(strings.NewReader(lines[:strings.Index(lines, `"key":"65"`)]), iotest.ErrReader(io.ErrUnexpectedEOF))
+	})
+	if !errors.Is(err, jsonl.ErrUnfinished) || !has("copy", "00") || has("copy", "65") {
+		t.Fatalf("the interrupted import gave %v", err)
+	}
+	s.commit(catena.NewTxn("copy").MoveTo("00", "market", "second").Put("01", nil))
+	s.importText(lines, "--partition", "copy")
+	if n := must(s.client.Count(t.Context(), "copy", catena.Range{})); n != keys-1 || has("copy", "00") {
+		t.Errorf("after a sale and a second run, there are %d keys of %d", n, keys)
+	}
+	s.commit(catena.NewTxn("copy").ClearPartition())
+	if s.importText(lines, "--partition", "copy"); has("copy", "65") {
+		t.Error("a third run has stored a key again")
+	}
+
+	// Two exports of one item meet in a partition that is still empty.
+	s.commit(catena.NewTxn("bob").Put("sword", nil))
+	earlier := s.export("--partition", "bob")
+	s.commit(catena.NewTxn("bob").Move("sword", "hand"))
+	check(t, s.importWith(earlier, "both", func() io.Reader {
+		s.command(s.export("--partition", "bob"), io.Discard, "import", "--partition", "both")
+		return strings.NewReader(earlier)
+	}))
+	if !has("both", "sword") || has("both", "hand") {
+		t.Error("the partition does not have the first export alone")
+	}
+}
+
+func TestAnImportRefusesAPartitionThatWasEmptiedLongAgo(t *testing.T) {
+	testcluster.Parallel(t)
+	s := start(t, launch.Settings{Nodes: 1, Replicas: 1, Shards: 1, IDWindow: 2 * time.Second})
+	// On a crowded machine an ID can expire before it has run.
+	apply := func(txn *catena.Txn) *catena.Txn {
+		eventually(t, "a commit is applied", func() bool { return s.commitOnceOpen(txn.WithID(catena.NewExpiringID())) == nil })
+		return txn
+	}
+	apply(catena.NewTxn("bob").Put("sword", nil))
+	lines := s.export("--partition", "bob")
+	apply(catena.NewTxn("bob").Delete("sword"))
+	later := apply(catena.NewTxn("alice").Put("sword", nil))
+	eventually(t, "the shard has forgotten those IDs", func() bool {
+		s.command("", io.Discard, "put", "clock", "k", "v")
+		return errors.Is(s.commitOnceOpen(later), catena.ErrTooOld)
+	})
+	var broken error
+	if _, code := s.command(lines, io.Discard, "import"); code == 0 {
+		broken = errors.New("the import has brought the sword back")
+	}
+	knownbug.Shows(t, "an import takes a partition that has no key and no ID left for a new one", broken)
 }
