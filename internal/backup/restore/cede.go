@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 
+	"example.com/catena/internal/backup/protocol"
 	"example.com/catena/internal/backup/retry"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/storage/store/record"
@@ -43,9 +44,26 @@ func promotionIn(c cluster.Cessions, heir cluster.ID) (_ cluster.Promotion, foun
 // errCededMeanwhile calls for a new inquiry. The shard takes no more writes, but may have taken some.
 var errCededMeanwhile = errors.New("it has ceded to this standby, and has had another switch since this command looked")
 
+// checkUnopened looks again at a standby that had yet to open, since its opening is no switch.
+func (c rival) checkUnopened(ctx context.Context) error {
+	for _, seen := range c.frozen {
+		if seen.Stage != record.Restoring {
+			continue
+		}
+		again := rival{Cluster: c.Cluster, frozen: map[cluster.ShardID]protocol.RestoreAnswer{}}
+		if err := again.checkFrozen(ctx); errors.Is(err, errWritable) {
+			return fmt.Errorf("another standby has opened since this command looked, and %w; stop it first", err)
+		}
+		break
+	}
+	return nil
+}
+
 // cede makes final the freezes that the inquiry saw. It fails if any shard may have taken a write since, or has ceded to another.
 func (c rival) cede(ctx context.Context, to cluster.Promotion, notes io.Writer) error {
-	if c.MayCede() != nil || len(c.frozen) == 0 && !c.TakesCessions() {
+	if err := c.checkUnopened(ctx); err != nil {
+		return err
+	} else if c.MayCede() != nil || len(c.frozen) == 0 && !c.TakesCessions() {
 		return nil
 	}
 	err := c.EachShard(ctx, func(ctx context.Context, client *http.Client, shard cluster.ShardID) error {
