@@ -148,7 +148,7 @@ func (j *Commands) checkChoice(s *shard, t *tally, keep cluster.NodeName) error 
 	case keep == "" && j.recoverer.contested(s, t):
 		return fmt.Errorf("shard %d may have two histories, which the status lists: name a node that has the one to go on from, with --keep", s.id)
 	case keep != "" && !slices.Contains(t.keepable(), keep):
-		return fmt.Errorf("node %q is not up with a copy of shard %d, so the shard cannot go on from its history", keep, s.id)
+		return fmt.Errorf("node %q is not up with a copy of shard %d, or nodes with another history are up too, so the shard cannot go on from its history", keep, s.id)
 	}
 	return nil
 }

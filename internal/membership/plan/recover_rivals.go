@@ -99,10 +99,10 @@ func (j *recoverer) contested(s *shard, t *tally) bool {
 	return s.record.Unsure && t.best.tip.Seq > 0 && len(j.rivals(s, t))+len(j.silentRivals(s, t)) > 0
 }
 
-// keepable returns the nodes by which an operator can name the history within reach.
+// keepable returns the nodes by which an operator can name the history within reach. It must not leave out any of their writes.
 func (t *tally) keepable() (names []cluster.NodeName) {
 	for _, c := range t.sources {
-		if c.Last.Seq > 0 {
+		if _, rift := state.RiftsIn(t.best.table).LeftOut(c.Holdings); c.Last.Seq > 0 && (rift == nil || rift.Vague) {
 			names = append(names, c.from.Node)
 		}
 	}

@@ -246,3 +246,20 @@ func TestMembersThatGoBackAgainReopenNoClosedChain(t *testing.T) {
 	w.run(20 * time.Second)
 	w.want(!w.config(0).Open, "the older history serves while the other is stopped")
 }
+
+func TestANodeWhoseWritesAreLeftOutNamesNoHistory(t *testing.T) {
+	first, opening := cluster.Position{Epoch: 1, Seq: 1}, cluster.Position{Epoch: 900, Seq: 5}
+	copyOn := func(name cluster.NodeName, last cluster.Position, table ...cluster.Position) piece {
+		n := &node{}
+		n.Node = name
+		return piece{from: n, Holdings: &cluster.Holdings{Table: table, Database: last, Last: last}}
+	}
+	reports := &tally{best: ending{table: cluster.EpochTable{first, opening}}, sources: []piece{
+		copyOn("went on", cluster.Position{Epoch: 900, Seq: 7}, first, opening),
+		copyOn("behind", cluster.Position{Epoch: 1, Seq: 4}, first),
+		copyOn("left out", cluster.Position{Epoch: 1, Seq: 7}, first),
+	}}
+	if got := reports.keepable(); !slices.Equal(got, []cluster.NodeName{"went on", "behind"}) {
+		t.Errorf("an operator may name %q", got)
+	}
+}
