@@ -18,7 +18,7 @@ type StopRisk struct {
 func (j *Status) NoneToSpare() string {
 	listed := 0
 	for _, n := range j.ring {
-		if j.listed(n.Node) == nil {
+		if j.listed(n.Node) == nil || n.gone() {
 			continue
 		}
 		if listed++; listed > j.settings.MinCopies {

@@ -61,3 +61,14 @@ func TestAClusterWithNoNodeToSpareSaysSo(t *testing.T) {
 	w.planner.settings.MinCopies = 3
 	w.want(w.planner.Status.NoneToSpare() != "" && w.planner.Status.StopRisk(0) == StopRisk{}, "the risk is %+v", w.planner.Status.StopRisk(0))
 }
+
+func TestADestroyedNodeIsNoneToSpare(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, Options{})
+	lost := w.chain(0)[2]
+	w.kill(lost)
+	w.run(20 * time.Second)
+	w.want(w.planner.Status.NoneToSpare() == "", "a node that may return does not count")
+	w.commit(w.planner.Commands.DeclareDestroyed(lost.Node))
+	w.run(time.Second)
+	w.want(w.planner.Status.NoneToSpare() != "", "two nodes have one to spare")
+}
