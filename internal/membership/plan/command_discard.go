@@ -45,11 +45,11 @@ func (j *Commands) Discard(name cluster.NodeName, only *cluster.ShardID) (*state
 	return j.change(), nil
 }
 
-// dismissForfeits ends that warning in one shard, or else in all that keep the rows. It reports whether n is a member of any such.
+// dismissForfeits ends that warning in one shard, or else in all whose alarm for the rows names n. It reports whether n is a member of any such.
 func (j *Commands) dismissForfeits(n *node, only *cluster.ShardID) (found bool) {
 	for _, id := range n.shards {
 		s := j.shards[id]
-		if !slices.Contains(s.members, n) || only == nil && !s.keepsForfeits() || only != nil && id != *only {
+		if !slices.Contains(s.members, n) || only == nil && (!s.keepsForfeits() || s.standsForForfeits() != n) || only != nil && id != *only {
 			continue
 		}
 		for _, o := range s.forfeits() {

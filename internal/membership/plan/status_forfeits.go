@@ -34,6 +34,13 @@ func (j *keeper) releaseForfeits(s *shard) {
 	}
 }
 
+// standsForForfeits returns the member that the status names for them. For one with an alarm, a discard would act on that.
+func (s *shard) standsForForfeits() *node {
+	return s.members[max(slices.IndexFunc(s.fullNodes(), func(n *node) bool {
+		return !s.record.Alarmed(n.Node) && !slices.Contains(s.record.Aside, n.Node)
+	}), 0)]
+}
+
 func (s *shard) explainForfeits(e *Explanation) {
 	forfeits := s.forfeits()
 	for _, o := range forfeits {
@@ -42,10 +49,7 @@ func (s *shard) explainForfeits(e *Explanation) {
 	if len(forfeits) == 0 {
 		return
 	}
-	// For a node with an alarm, the command would act on that.
-	calm := s.members[max(slices.IndexFunc(s.fullNodes(), func(n *node) bool {
-		return !s.record.Alarmed(n.Node) && !slices.Contains(s.record.Aside, n.Node)
-	}), 0)].Node
+	calm := s.standsForForfeits().Node
 	if !s.keepsForfeits() {
 		e.note("any writes to them that it has acknowledged since are lost (`catena discard %s --shard %d` ends this warning)", calm, s.id)
 		return

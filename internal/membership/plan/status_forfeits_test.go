@@ -23,6 +23,8 @@ func TestForfeitedRowsHaveAnAlarmUntilTheyAreDiscarded(t *testing.T) {
 	w.report(head, cluster.Report{Epoch: w.config(0).Epoch, Forfeited: &lost, KeepsForfeited: true})
 	kept := w.planner.Status.Explain(0).KeptBy
 	w.want(len(kept) == 1 && w.config(0).ForfeitsSeen == 0, "the alarm is for %v", kept)
+	_, err := w.planner.Commands.Discard(w.chain(0)[2].Node, nil)
+	w.want(err != nil, "the discard of a node with no alarm erases the rows")
 	w.commit(w.planner.Commands.Discard(kept[0], nil))
 	w.want(len(w.planner.Status.Explain(0).KeptBy) == 0 && w.config(0).ForfeitsSeen == 7, "after the discard the head is told %+v", w.config(0))
 }
