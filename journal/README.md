@@ -160,6 +160,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [archive](archive.md) | Continuous backup, restore to a time or of one partition, and the standby. *Superseded in part* |
 | [ceding-and-backlog](ceding-and-backlog.md) | Why a promotion writes into the old cluster's logs, and why an archive's backlog is held |
 | [import-claims](import-claims.md) | How an import knows what it has stored, and which partitions it may fill |
+| [restart-and-standby](restart-and-standby.md) | Why a cluster with a standby waits for its archiver after a power cut |
 | [refills-and-imports](refills-and-imports.md) | What a refill, an import and a copy must bring |
 | [a-loss-in-a-whole-export](a-loss-in-a-whole-export.md) | Why a whole export's loss goes to every shard. *Superseded* |
 | [check-before-the-first-change](check-before-the-first-change.md) | When a promotion closes, which commands are too old, and what an import refuses |

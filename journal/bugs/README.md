@@ -8,20 +8,20 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 | Area | Open | Fixed with a limit | Not changed | Fixed |
 |---|---|---|---|---|
-| [Backups and archives](#backups-and-archives) | 0 | 2 | 1 | 84 |
+| [Backups and archives](#backups-and-archives) | 0 | 4 | 1 | 85 |
 | [Clients](#clients) | 0 | 0 | 0 | 49 |
-| [Commands and monitoring](#commands-and-monitoring) | 0 | 2 | 0 | 33 |
+| [Commands and monitoring](#commands-and-monitoring) | 1 | 2 | 0 | 34 |
 | [Disk space](#disk-space) | 3 | 7 | 0 | 24 |
 | [Failover and repair](#failover-and-repair) | 2 | 2 | 0 | 46 |
 | [Memory and overload](#memory-and-overload) | 2 | 7 | 0 | 29 |
 | [Reads and expiry](#reads-and-expiry) | 1 | 0 | 0 | 14 |
-| [Recovery](#recovery) | 0 | 9 | 0 | 68 |
+| [Recovery](#recovery) | 1 | 9 | 0 | 70 |
 | [Request IDs](#request-ids) | 3 | 1 | 0 | 55 |
-| [Resharding](#resharding) | 0 | 1 | 0 | 10 |
+| [Resharding](#resharding) | 1 | 1 | 0 | 10 |
 | [Security](#security) | 1 | 2 | 0 | 12 |
 | [Several partitions](#several-partitions) | 1 | 0 | 1 | 20 |
 | [Storage](#storage) | 0 | 1 | 0 | 19 |
-| [Tests](#tests) | 0 | 0 | 1 | 25 |
+| [Tests](#tests) | 0 | 0 | 1 | 26 |
 | [The change feed](#the-change-feed) | 0 | 0 | 0 | 21 |
 | [The gateway](#the-gateway) | 2 | 0 | 0 | 21 |
 | [Upgrades](#upgrades) | 0 | 4 | 2 | 25 |
@@ -31,7 +31,9 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 **Fixed with a limit**
 
 - [An archive stood still after the clocks were ahead](archive-stalls-after-clocks-ahead.md)
+- [A freeze or a cession was reported while only the shards' logs had it](freeze-reported-before-it-is-stored.md)
 - [`promote` opened a second writable cluster](promote-leaves-two-clusters.md)
+- [The old cluster sold again when it booted after a promotion](restarted-cluster-sells-after-promotion.md)
 
 **Not changed**
 
@@ -90,6 +92,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A second promotion hid the standby's time](promote-hides-its-time.md)
 - [A promotion skipped its proof once a shard was open](promote-skipped-its-proof-once-a-shard-was-open.md)
 - [`promote` opened a standby without the last writes](promote-without-proof.md)
+- [A promotion closed another standby that had just opened](promotion-closes-a-standby-that-has-opened.md)
 - [A promotion closed the old cluster, and then failed](promotion-closes-before-it-can-finish.md)
 - [A refill right after a forced recovery left a range empty](prompt-refill-leaves-range-empty.md)
 - [A proxy's 404 ended a standby and an archiver](proxy-404-ends-standby.md)
@@ -180,6 +183,10 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 ## Commands and monitoring
 
+**Open**
+
+- [`catena wait` trusts links that nothing uses](wait-trusts-unused-links.md)
+
 **Fixed with a limit**
 
 - [On Kubernetes, an update or a drain stopped a pod that could not be spared](kubernetes-stops-two-pods.md)
@@ -218,6 +225,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [`verify` gave up on a shard after a split](verify-ignores-a-larger-map.md)
 - [`verify` failed while a background comparison ran](verify-meets-background-comparison.md)
 - [Verify waited for a hung head again for each of its shards](verify-waits-for-a-hung-head-again.md)
+- [`catena wait` counts a destroyed node as one to spare](wait-counts-a-destroyed-node.md)
 - [A wait let a rolling restart go on beside a stalled node](wait-passes-benched-node.md)
 - [`catena wait` succeeded, and the next stop closed every shard](wait-passes-unsafe-stop.md)
 
@@ -401,6 +409,10 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 ## Recovery
 
+**Open**
+
+- [A kept history yields to nodes that return](kept-history-yields.md)
+
 **Fixed with a limit**
 
 - [A rebuild mixed two histories after all folders were rolled back](all-folders-rolled-back.md)
@@ -425,6 +437,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [Clones put live nodes out](clone-takes-name.md)
 - [A recovery ignored a damaged replica's log](damaged-log-ignored.md)
 - [The order to discard never lapsed](discard-erases-last-copy.md)
+- [The discard of a node with no alarm erases a shard's kept rows](discard-of-a-calm-node-erases-kept-rows.md)
 - [A discard waited for good for a member to erase its copy](discard-ordered-to-a-member.md)
 - [`discard` silenced the alarm for a file that did not exist yet](discard-silences-later-alarm.md)
 - [Emptied members reopen a closed chain](emptied-members-reopen-closed-chain.md)
@@ -438,6 +451,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A forced recovery did not pass over an assembler that nobody reached](forced-recovery-pinned.md)
 - [Versions from another cluster were issued again](foreign-versions-repeat.md)
 - [A half-erased copy counted as sound](half-erased-copy.md)
+- [`accept-loss --keep` takes a node whose writes are left out](keep-names-a-node-that-is-left-out.md)
 - [A seal did not ask a node that kept a copy](kept-copy-not-asked.md)
 - [A rebuild, or a recovery without a member, could take effect at any later time](late-call-lapses.md)
 - [A late order erased the last copy](late-order-erases-last-copy.md)
@@ -555,6 +569,10 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A node's wrong clock made sound calls invalid](wrong-clock-makes-calls-invalid.md)
 
 ## Resharding
+
+**Open**
+
+- [Kept rows block `open-lost-ranges`, even if there are none](kept-rows-block-lost-ranges.md)
 
 **Fixed with a limit**
 
@@ -693,6 +711,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [`promisecheck --steps` waited for a commit in a frozen cluster](step-faults-in-a-freeze.md)
 - [A test of surveys raced with the database's own](survey-test-has-two-surveyors.md)
 - [The simulator refused a commit that a tail noticed late](tail-commits-after-forced-recovery.md)
+- [Tests could wait for ever for their turns](tests-wait-for-their-own-turns.md)
 
 ## The change feed
 
