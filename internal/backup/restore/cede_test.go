@@ -185,7 +185,7 @@ func TestOneTakeBackCoversARepeatedPromotion(t *testing.T) {
 	testcluster.InjectsFaults(t)
 	old, dir, archiver := archived(t, 1)
 	s := newSite(t)
-	s.follow(dir)
+	s.followKnownTo(old, dir)
 	archiver.Signal(syscall.SIGSTOP)
 	old.KillAll()
 	s.run("promote", dir, "--accept-loss")

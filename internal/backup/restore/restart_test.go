@@ -2,6 +2,7 @@ package restore_test
 
 import (
 	"io"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,6 +12,23 @@ import (
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 )
+
+// followKnownTo is follow, and returns once the old cluster knows of the standby. The command's first word may fail, if it says so.
+func (s *site) followKnownTo(old *site, dir string) *process {
+	s.t.Helper()
+	standby := s.follow(dir)
+	mayLack := strings.Contains(string(must(os.ReadFile(standby.log))), "may not know of this standby")
+	eventually(s.t, "the old cluster knows of the standby", func() bool {
+		status, err := old.Status(s.t.Context())
+		if err != nil || !status.Current {
+			return false
+		} else if len(status.Standbys) == 0 && !mayLack {
+			s.t.Fatal("the standby follows, and the old cluster has not heard of it")
+		}
+		return len(status.Standbys) > 0
+	})
+	return standby
+}
 
 // restartToWait returns once the cluster is back, and waits for its archiver.
 func (s *site) restartToWait(t *testing.T) {
@@ -29,7 +47,7 @@ func TestARestartedClusterServesOnceItKnowsThatItWasNotReplaced(t *testing.T) {
 	testcluster.Parallel(t)
 	testcluster.InjectsFaults(t)
 	old, dir, archiver := archived(t, 2)
-	newSite(t).follow(dir).end(syscall.SIGKILL)
+	newSite(t).followKnownTo(old, dir).end(syscall.SIGKILL)
 	old.KillAll()
 	old.restart(t)
 	old.tick()
@@ -48,7 +66,7 @@ func TestARestartedClusterServesOnceItKnowsThatItWasNotReplaced(t *testing.T) {
 func TestAReleasedArchiveIsNotWaitedFor(t *testing.T) {
 	testcluster.Parallel(t)
 	old, dir, archiver := archived(t, 1)
-	newSite(t).follow(dir).end(syscall.SIGTERM)
+	newSite(t).followKnownTo(old, dir).end(syscall.SIGTERM)
 	archiver.stop()
 	archives := must(old.Status(t.Context())).Standbys
 	if out := old.run("feed"); len(archives) != 1 || !strings.Contains(out, "has a standby") {
@@ -65,7 +83,7 @@ func TestAPromotionClosesAClusterOfWhichItReachesOnlyTheService(t *testing.T) {
 	testcluster.InjectsFaults(t)
 	old, dir, archiver := archived(t, 2)
 	s := newSite(t)
-	s.follow(dir)
+	s.followKnownTo(old, dir)
 	archiver.end(syscall.SIGKILL)
 	old.KillAll()
 	old.restartToWait(t)
