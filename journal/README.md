@@ -206,5 +206,6 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [review-tests-of-level-3](review-tests-of-level-3.md) | Whether the tests of level 3 are as strict as those of 0.7.0 |
 | [review-last-tests-of-level-3](review-last-tests-of-level-3.md) | The same for the last changes, and what is still weaker |
 | [changed-tests](changed-tests.md) | Whether the latest changed tests are as strict |
+| [review-tests-after-0.8.0](review-tests-after-0.8.0.md) | The same since 0.8.0, and the fixes that had no test |
 
 When a fault test was changed, a model that had not changed it checked that it was still as strict. Those reviews are [client-tests](review-client-tests.md), [dispatch-tests](review-dispatch-tests.md), [final-test-changes](review-final-test-changes.md), [gateway-tests](review-gateway-tests.md), [last-fixes](review-last-fixes.md), [late-test-changes](review-late-test-changes.md), [simulator-checks](review-simulator-checks.md), [storage-tests](review-storage-tests.md), [tests-without-their-fixes](review-tests-without-their-fixes.md), [third-fixes](review-third-fixes.md), [tools-tests](review-tools-tests.md), [wrong-clocks](review-wrong-clocks.md).
