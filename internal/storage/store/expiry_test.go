@@ -219,6 +219,55 @@ func TestManyKeysExpireInBoundedEntriesAndLeaveNoIndex(t *testing.T) {
 	}
 }
 
+func TestTheSweepsOfAllShardsShareTheLedgersMemory(t *testing.T) {
+	const keys, nameSize = sweepPage, 1000
+	e := newEnv(t, vfs.NewMem(), 16<<20)
+	heads, room := openReplicas(t, e, "a", "b", "c", "d", "e", "f", "g", "h"), e.Ledger.Collection.Free()
+	for _, r := range heads {
+		for _, list := range []string{"index", "timers"} {
+			var ops []wire.Op
+			for i := range keys {
+				ops = append(ops, putFor(fmt.Sprintf("%0*d%s", nameSize, i, list), time.Second))
+			}
+			if r.write(ops...); list == "index" {
+				r.chill()
+			}
+		}
+		r.wait(2 * time.Second)
+	}
+	for more := true; more; {
+		// No head's entry commits before all have made theirs.
+		more = false
+		var payloads [][]byte
+		held := 0
+		for _, r := range heads {
+			payload, _ := r.execute(nil, nil)
+			_, parked := r.Parked()
+			payloads, held = append(payloads, payload), held+parked+len(payload)
+		}
+		if reserved := e.Ledger.Collection.Reserved(); held > reserved+wire.Large || reserved > room+room/4 {
+			t.Fatalf("the sweeps hold %d bytes of names, and have reserved %d of %d", held, reserved, room)
+		}
+		for i, r := range heads {
+			if payloads[i] != nil {
+				r.commitPayload(payloads[i])
+			}
+			if w := r.expiries.sweep; w.running > 0 || w.page != nil || r.Sweeping() {
+				more = true
+				r.until(func() bool { r.Warmed(); return r.Sweeping() })
+			}
+		}
+	}
+	for _, r := range heads {
+		if r.sweepAll(); len(r.keys()) > 0 {
+			t.Errorf("%d keys are left", len(r.keys()))
+		}
+	}
+	if reserved := e.Ledger.Collection.Reserved(); reserved != 0 {
+		t.Errorf("idle sweeps keep %d bytes", reserved)
+	}
+}
+
 func TestTheSweepKeepsUpWithWritesThatFillEveryEntry(t *testing.T) {
 	r := expiringReplica(t)
 	const inEntry = 3 * wire.MaxOps

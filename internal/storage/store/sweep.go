@@ -18,7 +18,7 @@ import (
 
 const (
 	// sweepPage is how many items of each list are dealt with at a time, while the sweep has no debt. Then it may be mostSwept,
-	// which is about as many calls as a replica lets wait in the store.
+	// which is about as many calls as a replica lets wait in the store. Pages are smaller if memory is short.
 	sweepPage, mostSwept = 512, 4096
 	// retryKeptAfter is the pause before another look at keys that had to stay.
 	retryKeptAfter = 100 * time.Millisecond
@@ -45,6 +45,7 @@ type sweep struct {
 	// rewind is the earliest deadline that has gone from memory to the index since the last page began.
 	rewind wire.Deadline
 	page   *engine.IndexPage
+	room   engine.SweepRoom
 
 	// running counts the batches that have begun. ready has the calls of those that are not parked.
 	running int
@@ -106,6 +107,7 @@ func (e *expiries) endSweep() {
 		return
 	}
 	e.sweep = nil
+	w.room.Release()
 	for i := range w.ready {
 		e.shard.Forget(&w.ready[i])
 	}
@@ -157,7 +159,7 @@ func (x *callExecution) sweep() {
 		if !e.first.Earlier(x.rows.NextDeadline()).Before(due) {
 			return
 		}
-		e.sweep = &sweep{cursor: engine.IndexItem{At: e.first}, trimmedAt: x.now.Mono, paid: x.rows.TimersMade()}
+		e.sweep = &sweep{cursor: engine.IndexItem{At: e.first}, room: x.env.NewSweepRoom(), trimmedAt: x.now.Mono, paid: x.rows.TimersMade()}
 	}
 	w := e.sweep
 	if x.expiries.mayGather(w) {
@@ -184,18 +186,14 @@ func (x *callExecution) gatherDue(w *sweep) {
 			w.cursor = engine.IndexItem{At: w.rewind}
 		}
 		if w.rewind = 0; w.cursor.At.Before(x.timing.due) {
-			w.page = x.Database().ReadIndexPage(w.cursor, x.timing.due, most)
+			w.page = w.room.ReadPage(x.Database(), w.cursor, x.timing.due, most)
 		}
 	}
 	w.untrimmed = w.untrimmed || len(items) > 0 || x.rows.NextDeadline().Before(x.timing.due)
-	x.rows.TakeDue(x.timing.due, most, func(row []byte, at wire.Deadline) { items = append(items, engine.IndexItem{At: at, Row: row}) })
+	items, w.gathered = w.room.Gather(items, w.page, x.rows, x.timing.due, most)
 	// A sweep that has caught up saves nothing for later.
 	if w.paid += min(x.expiries.debt(w), uint64(max(len(items)-sweepPage, 0))); w.page == nil && !x.rows.NextDeadline().Before(x.timing.due) {
 		w.paid = x.rows.TimersMade()
-	}
-	w.gathered = 0
-	for _, item := range items {
-		w.gathered = w.gathered.Earlier(item.At)
 	}
 	w.begin(w.batchesOf(items))
 	if len(w.kept) > 0 && x.now.Mono-w.keptAt >= retryKeptAfter {

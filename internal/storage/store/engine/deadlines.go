@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -80,6 +81,10 @@ func writeItems(items []IndexItem, mayEndFile, write func(key []byte) error) err
 
 // ReadDeadlines returns at most so many items from one on that are before due, and the item after them, which is zero if there is none.
 func ReadDeadlines(r Reader, from IndexItem, due wire.Deadline, most int) (items []IndexItem, next IndexItem, err error) {
+	return readDeadlines(r, from, due, pageLimit{most, math.MaxInt})
+}
+
+func readDeadlines(r Reader, from IndexItem, due wire.Deadline, limit pageLimit) (items []IndexItem, next IndexItem, err error) {
 	err = r.Scan(from.appendKey(nil), indexEnd, func(key, _ []byte) (bool, error) {
 		var item IndexItem
 		if len(key) > deadlineKeySize {
@@ -88,11 +93,12 @@ func ReadDeadlines(r Reader, from IndexItem, due wire.Deadline, most int) (items
 		if _, _, ok := item.Names(); !ok || item.At <= 0 {
 			return false, record.Corrupt("the index of deadlines")
 		}
-		if len(items) == most || !item.At.Before(due) {
+		if limit.reached() || !item.At.Before(due) {
 			next = item
 			return false, nil
 		}
 		items = append(items, item)
+		limit.spend(item.Row)
 		return true, nil
 	})
 	return items, next, err
@@ -103,16 +109,6 @@ type IndexPage struct {
 	Items []IndexItem
 	Next  IndexItem
 	Done  atomic.Bool
-}
-
-// ReadIndexPage has a worker read at most so many items before due, from one on. The owner is woken when the page is done.
-func (d *Database) ReadIndexPage(from IndexItem, due wire.Deadline, most int) *IndexPage {
-	p := new(IndexPage)
-	d.workForOwner(Fetches, &p.Done, func() error {
-		return d.backing.read(func(r Reader) (err error) {
-			p.Items, p.Next, err = ReadDeadlines(r, from, due, most)
-			return err
-		})
-	})
-	return p
+	// limit never changes.
+	limit pageLimit
 }

@@ -84,8 +84,9 @@ func (t *Table) OldestDeadlines() (first, untaken wire.Deadline) {
 	return d.first, d.timers.next()
 }
 
-// TakeDue looks at no more than so many rows that are not released, and gives out those that expire before due. The stored key is valid during the call.
-func (t *Table) TakeDue(due wire.Deadline, most int, take func(stored []byte, at wire.Deadline)) {
+// TakeDue looks at no more than so many rows that are not released, and gives out those that expire before due,
+// until take wants no more. The stored key is valid until the table changes.
+func (t *Table) TakeDue(due wire.Deadline, most int, take func(stored []byte, at wire.Deadline) (more bool)) {
 	for _, g := range t.memtables {
 		for d := &g.deadlines; most > 0 && d.timers.next().Before(due); most-- {
 			ref := d.timers[0].ref
@@ -95,7 +96,9 @@ func (t *Table) TakeDue(due wire.Deadline, most int, take func(stored []byte, at
 			switch at := r.deadline(); {
 			case at == 0 || r.flags&flagReplaced != 0:
 			case at.Before(due):
-				take(r.key(), at)
+				if !take(r.key(), at) {
+					return
+				}
 			default:
 				d.timers.add(ref, r)
 			}
