@@ -88,7 +88,7 @@ func openDisk(fsys vfs.FS, dir string, logger *slog.Logger) (*disk, error) {
 	if err := durable.MakeDir(fsys, dir); err != nil {
 		return nil, err
 	}
-	lock, err := fsys.Lock(filepath.Join(dir, lockName))
+	lock, err := durable.LockFolder(fsys, dir, lockName)
 	if err != nil {
 		return nil, fmt.Errorf("lock the folder %s, which another process may be using: %w", dir, err)
 	}

@@ -22,8 +22,7 @@ const catalogFile = "databases-1"
 // a log from one whose database is lost, with entries that the log has forgotten.
 // A shard is listed before its database takes anything.
 type catalog struct {
-	fs   vfs.FS
-	path string
+	file durable.FixedFile
 
 	mu      sync.Mutex
 	shards  map[cluster.ShardID]bool
@@ -36,8 +35,8 @@ type catalog struct {
 
 // openCatalog keeps those of the log's shards that are listed. If the file is missing or damaged, the log alone judges.
 func openCatalog(fsys vfs.FS, dir string, log Log) (*catalog, error) {
-	c := &catalog{fs: fsys, path: fsys.PathJoin(dir, catalogFile), shards: map[cluster.ShardID]bool{}, version: 1}
-	data, err := durable.ReadFile(fsys, c.path)
+	c := &catalog{file: durable.FixedFile{FS: fsys, Path: fsys.PathJoin(dir, catalogFile)}, shards: map[cluster.ShardID]bool{}, version: 1}
+	data, err := c.file.Read()
 	if err != nil && !durable.Lost(err) {
 		return nil, fmt.Errorf("read the list of databases: %w", err)
 	}
@@ -86,7 +85,7 @@ func (c *catalog) save(atLeast int) error {
 	c.mu.Lock()
 	shards, version := slices.Sorted(maps.Keys(c.shards)), c.version
 	c.mu.Unlock()
-	if err := durable.ReplaceFile(c.fs, c.path, encodeCatalog(shards)); err != nil {
+	if _, err := c.file.Replace(encodeCatalog(shards)); err != nil {
 		return fmt.Errorf("write the list of databases: %w", err)
 	}
 	c.saved = version

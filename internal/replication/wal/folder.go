@@ -23,9 +23,9 @@ func (d *folder) draftPath(id draftID) string { return d.fs.PathJoin(d.dir, id.n
 func (d *folder) path(f *file) string { return d.fs.PathJoin(d.dir, f.name()) }
 
 // recycle gives a dead segment f's name, and returns its length. It returns zero, and leaves
-// neither name, if the file is not the log's to write over, or is not as the log left it.
+// neither name, if the file is not the log's to write over, or is not as the log left it. A stuck one stays.
 func (d *folder) recycle(old, f *file) (int64, error) {
-	if err := d.fs.Rename(d.path(old), d.path(f)); errors.Is(err, fs.ErrNotExist) {
+	if err := d.fs.Rename(d.path(old), d.path(f)); errors.Is(err, fs.ErrNotExist) || durable.Stuck(d.fs, err, d.path(old)) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
@@ -116,14 +116,10 @@ func (d *folder) removeFiles(files []*file, drafts ...draftID) error {
 
 // unlink leaves a file whose inode is unreadable.
 func (d *folder) unlink(remove func(string) error, path string) error {
-	err := remove(path)
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if err := remove(path); !errors.Is(err, fs.ErrNotExist) && !durable.Stuck(d.fs, err, path) {
+		return err
 	}
-	if _, looked := d.fs.Stat(path); durable.Unreadable(looked) {
-		return durable.Removed(err)
-	}
-	return err
+	return nil
 }
 
 // syncFile makes durable what a killed process left in the page cache.

@@ -60,7 +60,7 @@ func (f *Folder) open(name cluster.NodeName) (err error) {
 	if err := f.refuseForeign(); err != nil {
 		return err
 	}
-	if f.lock, err = f.fs.Lock(f.path(lockFile)); err != nil {
+	if f.lock, err = durable.LockFolder(f.fs, f.dir, lockFile); err != nil {
 		return fmt.Errorf("cannot lock it (is another node using it?): %w", err)
 	}
 	if err := f.load(name); err != nil {
@@ -92,7 +92,7 @@ func (f *Folder) readIdentity(name cluster.NodeName) (identity, error) {
 	var failures []error
 	for _, file := range []string{identityFile, identityCopy} {
 		var id identity
-		data, err := durable.ReadFile(f.fs, f.path(file))
+		data, err := f.file(file).Read()
 		if err == nil {
 			id, err = decodeIdentity(data)
 		}
@@ -140,7 +140,7 @@ func (f *Folder) storeLocked(id identity) error {
 		return err
 	}
 	for _, file := range []string{identityFile, identityCopy} {
-		if err := durable.ReplaceFile(f.fs, f.path(file), data); err != nil {
+		if _, err := f.file(file).Replace(data); err != nil {
 			return err
 		}
 	}
@@ -150,6 +150,10 @@ func (f *Folder) storeLocked(id identity) error {
 }
 
 func (f *Folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
+
+func (f *Folder) file(name string) durable.FixedFile {
+	return durable.FixedFile{FS: f.fs, Path: f.path(name)}
+}
 
 // LogDir is the folder of the node's log.
 func (f *Folder) LogDir() string { return f.path("log") }

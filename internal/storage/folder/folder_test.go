@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -15,6 +17,7 @@ import (
 
 	"example.com/catena/internal/base/files/durable"
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/check/badinode"
 )
 
 const testDir = "data/n1"
@@ -92,6 +95,31 @@ func TestPowerLossAtEveryFileOperation(t *testing.T) {
 		var f *Folder
 		f, promised = start(t, errorfs.Wrap(mem, errorfs.InjectorFunc(crash)), true)
 		must(t, errors.Join(crash(errorfs.Op{}), f.Bind(cluster.Binding{Cluster: "c"}), f.Close()))
+	}
+}
+
+func TestOneBadInodeCostsTheFolderNothing(t *testing.T) {
+	for _, name := range []string{identityFile, identityCopy, identityFile + durable.TempSuffix, lockFile} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			f, want := start(t, vfs.Default, true)
+			must(t, errors.Join(f.Close(), os.WriteFile(f.path(identityFile+durable.TempSuffix), nil, 0o600)))
+			bad := badinode.Of(t, f.path(name))
+			// In the end the file is readable again, with its old content.
+			for _, fs := range []vfs.FS{bad, bad, vfs.Default} {
+				f, runs := start(t, fs, true)
+				if !slices.Equal(runs[:len(runs)-1], want) {
+					t.Errorf("the runs are %v, after %v", runs, want)
+				}
+				refused(t, bad, "n1", "another node using it")
+				refused(t, vfs.Default, "n1", "another node using it")
+				must(t, f.Close())
+				want = runs
+			}
+			if left, _ := filepath.Glob(f.path("*.detour")); len(left) > 0 {
+				t.Errorf("%v is left", left)
+			}
+		})
 	}
 }
 

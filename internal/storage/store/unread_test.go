@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"example.com/catena/internal/check/badinode"
 	"example.com/catena/internal/storage/store/engine"
 )
 
@@ -56,18 +57,6 @@ func TestReadErrorsAtAStartLeaveNoVerdict(t *testing.T) {
 	}
 }
 
-// badInode fails every call that has to look one file up, wherever its folder has gone.
-type badInode struct{ inode os.FileInfo }
-
-func (b badInode) MaybeError(op errorfs.Op) error {
-	if info, err := os.Stat(op.Path); err == nil && os.SameFile(info, b.inode) {
-		return &os.PathError{Op: "look up", Path: op.Path, Err: syscall.EBADMSG}
-	}
-	return nil
-}
-
-func (badInode) String() string { return "a bad inode" }
-
 func TestAFileWithABadInodeCostsAtMostItsReplica(t *testing.T) {
 	whole, _ := closedReplica(t)
 	whole.open()
@@ -77,10 +66,17 @@ func TestAFileWithABadInodeCostsAtMostItsReplica(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			dir := filepath.Join(t.TempDir(), "0")
 			check(t, os.CopyFS(dir, os.DirFS(whole.dir)))
-			bad := badInode{inode: must(os.Stat(filepath.Join(dir, "db-1", name)))}
-			e := newEnv(t, errorfs.Wrap(vfs.Default, bad), 8<<20)
+			e := newEnv(t, badinode.Of(t, filepath.Join(dir, "db-1", name)), 8<<20)
 			check(t, e.Expect(dir, 2))
 			r := openReplica(t, e, dir)
+			// A flush renames files, and a later start removes some that the first has made obsolete.
+			for range 2 {
+				if !r.Damaged() {
+					r.write(put("c", nil))
+					r.flush()
+				}
+				r.reopen()
+			}
 			for range 2 {
 				if !r.Damaged() && string(r.get("b").Bytes) != "b" {
 					t.Error("the replica passes for sound, and lacks its key")

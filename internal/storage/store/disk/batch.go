@@ -67,7 +67,7 @@ func removeBatches(fs vfs.FS, dir string) error {
 	names, err := fs.List(dir)
 	for _, name := range names {
 		if IsBatch(name) {
-			err = cmp.Or(err, durable.Removed(fs.Remove(fs.PathJoin(dir, name))))
+			err = cmp.Or(err, fs.Remove(fs.PathJoin(dir, name)))
 		}
 	}
 	return err

@@ -78,28 +78,6 @@ func (c checkedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	return checkedTable{f, name}, nil
 }
 
-// Stat, Lock and Link meet a file's damaged inode.
-func (c checkedFS) Stat(name string) (vfs.FileInfo, error) {
-	info, err := c.FS.Stat(name)
-	return info, blameUnreadable(err)
-}
-
-func (c checkedFS) Lock(name string) (io.Closer, error) {
-	held, err := c.FS.Lock(name)
-	return held, blameUnreadable(err)
-}
-
-func (c checkedFS) Link(oldName, newName string) error {
-	return blameUnreadable(c.FS.Link(oldName, newName))
-}
-
-func blameUnreadable(err error) error {
-	if durable.Unreadable(err) {
-		return blameLost(err)
-	}
-	return err
-}
-
 func blameLost(err error) error {
 	if err != nil && durable.Lost(err) {
 		return fmt.Errorf("%w: %w", err, ErrCorrupt)

@@ -91,7 +91,7 @@ type Sizes struct {
 func NewShared(fs vfs.FS, sizes Sizes, scheduler *background.Scheduler, flushes *background.Class, logger *slog.Logger, fatal func(error)) *Shared {
 	slots := newSlots()
 	return &Shared{
-		fs: checkedFS{fs, fatal}, logger: logger, fatal: fatal,
+		fs: checkedFS{BlameStuck(fs), fatal}, logger: logger, fatal: fatal,
 		blocks: pebble.NewCache(sizes.Blocks), files: pebble.NewFileCache(4, openFiles), lookups: lookup.NewMemory(sizes.Lookups),
 		baseSize: min(max(sizes.Tables/4*3, 16<<20), 256<<20),
 		flushes:  flushes, slots: slots, checkpoints: quota.NewTurns(), largestFile: func() int64 { return 0 },

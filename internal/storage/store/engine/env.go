@@ -115,7 +115,7 @@ func NewEnv(o Options) (*Env, error) {
 	if o.Drafts == nil {
 		o.Drafts = func(cluster.ShardID, cluster.Seq) ([]packs.Draft, func()) { return nil, func() {} }
 	}
-	e := &Env{FS: o.FS, Ledger: o.Ledger, Drafts: o.Drafts, MinTimelyFile: minTimelyFile, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 24}
+	e := &Env{FS: disk.BlameStuck(o.FS), Ledger: o.Ledger, Drafts: o.Drafts, MinTimelyFile: minTimelyFile, fatal: o.Fatal, logger: o.Logger, blockCache: o.Memory / 24}
 	e.intake.flushAfter = o.FlushAfter
 	e.Memory.Limit, e.Memory.ledger = min(o.Memory/8*5, arena.MaxBytes), o.Ledger
 	var err error

@@ -177,7 +177,7 @@ func (s *Tenant) MakeWay(evenUnread bool) (freed bool, _ error) {
 	}
 	for _, name := range names {
 		if IsTable(name) {
-			err = errors.Join(err, durable.Removed(e.FS.Remove(e.FS.PathJoin(d.Dir, name))))
+			err = errors.Join(err, e.FS.Remove(e.FS.PathJoin(d.Dir, name)))
 		}
 	}
 	return true, err
