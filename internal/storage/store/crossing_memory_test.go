@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/check/knownbug"
 	"example.com/catena/internal/storage/cross"
 )
 
@@ -137,6 +138,26 @@ func TestALargePartKeepsItsAgeWhileOlderOnesHaveTheRoom(t *testing.T) {
 		o.want(tag, wire.Applied, 0)
 	}
 	o.wantNothingPending()
+}
+
+func TestTheHoldsOfRenewedSavesStayWithinTheMemory(t *testing.T) {
+	const memory, saves = 8 << 20, 20
+	o := officeIn(t, memory)
+	o.savesIn(saves, 390_000)
+	var tags []wire.Tag
+	for i := range saves {
+		tags = append(tags, o.begin("home", in(fmt.Sprint(i), wire.Op{Code: wire.OpRenew, Key: []byte("save"), N: time.Hour.Milliseconds()})))
+	}
+	o.carry()
+	var broken error
+	if held := o.head.Size() + o.pending.Table().Size(); held > memory {
+		broken = fmt.Errorf("one shard's holds take %d bytes, and the whole store has %d", held, memory)
+	}
+	o.pass(3 * time.Second)
+	for _, tag := range tags {
+		o.want(tag, wire.Applied, 0)
+	}
+	knownbug.Shows(t, "holds with large values are not bounded by the node's memory", broken)
 }
 
 func TestLongCommitsAreRepeatedNoFasterThanASlowLinkCarriesThem(t *testing.T) {

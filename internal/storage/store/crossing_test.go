@@ -34,8 +34,10 @@ type office struct {
 	leavesParked bool
 }
 
-func newOffice(t *testing.T) *office {
-	o := &office{replica: openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "s"), replies: map[wire.Tag][]byte{}, holds: map[string]int{}}
+func newOffice(t *testing.T) *office { return officeIn(t, 64<<20) }
+
+func officeIn(t *testing.T, memory int64) *office {
+	o := &office{replica: openReplica(t, newEnv(t, vfs.NewMem(), memory), "s"), replies: map[wire.Tag][]byte{}, holds: map[string]int{}}
 	o.clock.WaitingRoom = 8 << 20
 	return o
 }
