@@ -12,10 +12,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/catena/internal/base/memory/ledger"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/check/testsize"
+	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/store/engine"
+	"example.com/catena/internal/storage/store/packs"
 	"example.com/catena/internal/storage/store/record"
 	"example.com/catena/internal/storage/txn/plain"
 )
@@ -222,6 +225,8 @@ func TestManyKeysExpireInBoundedEntriesAndLeaveNoIndex(t *testing.T) {
 func TestTheSweepsOfAllShardsShareTheLedgersMemory(t *testing.T) {
 	const keys, nameSize = sweepPage, 1000
 	e := newEnv(t, vfs.NewMem(), 16<<20)
+	// Collectors of large values would use the same account.
+	e.Large.Collectors = packs.NewShared(background.NewScheduler(), ledger.New(1<<20))
 	heads, room := openReplicas(t, e, "a", "b", "c", "d", "e", "f", "g", "h"), e.Ledger.Collection.Free()
 	for _, r := range heads {
 		for _, list := range []string{"index", "timers"} {
@@ -248,13 +253,17 @@ func TestTheSweepsOfAllShardsShareTheLedgersMemory(t *testing.T) {
 		if reserved := e.Ledger.Collection.Reserved(); held > reserved+wire.Large || reserved > room+room/4 {
 			t.Fatalf("the sweeps hold %d bytes of names, and have reserved %d of %d", held, reserved, room)
 		}
+		// Parked calls pin memtables, whose memory another head's entry may need.
+		for _, r := range heads {
+			r.until(func() bool { r.Warmed(); parked, _ := r.Parked(); return parked == 0 })
+		}
 		for i, r := range heads {
 			if payloads[i] != nil {
 				r.commitPayload(payloads[i])
 			}
 			if w := r.expiries.sweep; w.running > 0 || w.page != nil || r.Sweeping() {
 				more = true
-				r.until(func() bool { r.Warmed(); return r.Sweeping() })
+				r.until(r.Sweeping)
 			}
 		}
 	}
