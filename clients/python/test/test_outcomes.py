@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import pickle
 import random
 import threading
 import time
@@ -16,6 +15,7 @@ from typing import Any
 from unittest import mock
 
 from rig import APPLIED, BREAK, LONG, SILENCE, failure, fake, in_loop, until
+from test_copies import pickled
 
 import catena
 from catena import Conflict, Invalid, NamedId, Refused, Retryable, TooOld, Txn, Unknown, WrongCluster
@@ -31,11 +31,6 @@ EMPTY = pb.Answer(snapshot=pb.ReadResponse())
 
 def trade() -> Txn:
     return Txn("p").with_id("order").spend("gold", 1)
-
-
-def pickled(txn: Txn) -> Txn:
-    copy: Txn = pickle.loads(pickle.dumps(txn))
-    return copy
 
 
 class Outcomes(unittest.TestCase):
@@ -306,10 +301,11 @@ class OneId(unittest.TestCase):
 
     def test_a_copy_has_it_or_is_invalid(self) -> None:
         txn = Txn("p").add("gold", 1)
-        self.assertRaisesRegex(Invalid, "no ID yet", deepcopy, txn)
-        with mock.patch("os.getpid", lambda: 0), self.assertRaisesRegex(Invalid, "after a fork"):
-            pickled(txn)
-        self.assertEqual({pickled(txn).id, pickled(txn.in_partition("guest")).id, deepcopy(txn).id}, {txn.id})
+        for early in (pickled(txn), deepcopy(txn)):
+            self.assertRaisesRegex(Invalid, "before it had an ID", getattr, early, "id")
+        with mock.patch("os.getpid", lambda: 0):
+            self.assertRaisesRegex(Invalid, "before it had an ID", getattr, txn, "id")
+        self.assertEqual({txn.id}, {pickled(txn).id, pickled(txn.in_partition("guest")).id, deepcopy(txn).id})
 
     def test_its_text_is_no_name(self) -> None:
         id = catena.ExpiringId()

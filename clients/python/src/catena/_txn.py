@@ -1,10 +1,10 @@
 """The operations of a commit."""
 
 import os
-from copy import copy, deepcopy
+from copy import copy
 from dataclasses import dataclass, field
 from datetime import datetime
-from typing import Self
+from typing import Any, Self
 
 from ._conditions import Condition, placed
 from ._errors import invalid
@@ -128,14 +128,16 @@ class _Whole:
     request: pb.CommitRequest
     ids: list[RequestId] = field(default_factory=list)
     calls: list[Attempts] = field(default_factory=list)
-    process: int = field(default_factory=os.getpid)
+    # The only one that may draw the ID. A copy has none.
+    process: int | None = field(default_factory=os.getpid)
 
     @property
     def id(self) -> RequestId:
         if not self.ids:
             if self.process != os.getpid():
                 raise invalid(
-                    "the Txn has no ID yet, so each process after a fork would draw its own; read its id before the fork"
+                    "the Txn was copied, pickled or forked before it had an ID, so it could be a repeat or a new request; "
+                    "call with_id on the copy, with the same ID for a repeat and another for each new request"
                 )
             self.ids.append(ExpiringId())
         return self.ids[0]
@@ -147,19 +149,17 @@ class _Whole:
         return self.calls[0]
 
     def __reduce__(self) -> tuple[object, ...]:
-        """A copy is the same request. Once an ID has ended, only the call's beginning keeps that from applying again."""
-        id = self.id
-        dated = self.calls or (isinstance(id, NamedId) and id.keep is not None)
-        return _Whole, (self.request, [id], [self.attempts.handed_over()] if dated else [])
+        """A copy with an ID is the same request. Once that has ended, only the call's beginning keeps it from applying again."""
+        ids = self.ids[:1]
+        dated = ids and (self.calls or (isinstance(ids[0], NamedId) and ids[0].keep is not None))
+        return _Whole, (self.request, ids, [self.attempts.handed_over()] if dated else [], None)
 
-    def __deepcopy__(self, _: object) -> "_Whole":
-        if not self.ids:
-            raise invalid(
-                "the Txn has no ID yet, so its copy could mean this request or a new one; build a new Txn, or give it an ID"
-            )
-        other = copy(self)
-        other.request = deepcopy(self.request)
-        return other
+    def __setstate__(self, state: tuple[None, dict[str, Any]]) -> None:
+        """Loads a pickle of release 0.8.0."""
+        _, slots = state
+        self.request, self.process = slots["request"], None
+        self.ids = [slots["id"]] if slots["id"] else []
+        self.calls = [slots["attempts"].handed_over()] if slots["attempts"] else []
 
 
 class Txn(Operations):
