@@ -44,7 +44,7 @@ internal sealed class Update(Calls calls, string home, RequestId id, bool shared
 
     /// <summary>Whether the last attempt got an answer that a head gives only to an ID without an outcome.</summary>
     private static bool FoundIdFree(CatenaException error) =>
-        error.LastAnswer is ConflictException or { Reason: Reason.Frozen or Reason.DiskFull or Reason.ClockAhead };
+        error.LastAnswer is ConflictException or { Reason: Reason.Frozen or Reason.DiskFull };
 
     /// <summary>Makes one run. It returns a result or a conflict, and throws any other failure.</summary>
     private async Task<(Result?, CatenaException?)> OnceAsync(Func<Run, Task> function)
@@ -117,8 +117,8 @@ internal sealed class Update(Calls calls, string home, RequestId id, bool shared
         var (result, found) = await LookAsync();
         if (result is not null) return result;
         if (found is null || seenFree) throw failure;
-        // No request can be made with this partition, ID or certificate.
-        if (found is InvalidException and not WrongClusterException) throw found;
+        // No request can be made with this partition, ID or certificate. With a better clock one can.
+        if (found is InvalidException { Reason: not Reason.ClockAhead } and not WrongClusterException) throw found;
         throw new UnknownException($"the ID may have an outcome from another call, and this one could not find out; it ended as {failure.Message}", found.Reason, found) { Id = id };
     }
 

@@ -25,7 +25,7 @@ const never = [exists("k"), absent("k")];
 /** Whether the last attempt got an answer that a head gives only to an ID without an outcome. */
 function foundIdFree(error: CatenaError): boolean {
   const { outcome, reason } = lastAnswer(error);
-  return outcome === "CONFLICT" || reason === "FROZEN" || reason === "DISK_FULL" || reason === "CLOCK_AHEAD";
+  return outcome === "CONFLICT" || reason === "FROZEN" || reason === "DISK_FULL";
 }
 
 /** The runs of one update. */
@@ -132,8 +132,8 @@ export class Update {
     const found = await this.#look();
     if (found && !(found instanceof CatenaError)) return found;
     if (!found || this.#seenFree) throw failure;
-    // No request can be made with this partition, ID or certificate.
-    if (found.outcome === "INVALID" && !(found instanceof WrongClusterError)) throw found;
+    // No request can be made with this partition, ID or certificate. With a better clock one can.
+    if (found.outcome === "INVALID" && !(found instanceof WrongClusterError) && found.reason !== "CLOCK_AHEAD") throw found;
     const message = `the ID may have an outcome from another call, and this one could not find out; it ended as ${failure.message}`;
     throw new CatenaError("UNKNOWN", message, { reason: found.reason, id: this.#id, cause: found });
   }

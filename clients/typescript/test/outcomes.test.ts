@@ -329,3 +329,10 @@ test("a Txn is one call, whatever its commits end as", async (t) => {
   }
   assert.equal(new Set(beginnings(calls)).size, 1);
 });
+
+test("a fast clock says nothing of a shared ID", async (t) => {
+  const ahead = failure("INVALID", "CLOCK_AHEAD");
+  const { address } = await fakeNode(t, [ahead, ahead]);
+  const update = new Client(address, { timeoutMs: 60_000 }).updateWithId("p", namedId("order"), (run) => run.add("gold", 1));
+  assert.equal(await ending(update), "UNKNOWN");
+});

@@ -29,7 +29,7 @@ _NEVER = [exists("k"), absent("k")]
 def _found_id_free(error: CatenaError) -> bool:
     """Whether the last attempt got an answer that a head gives only to an ID without an outcome."""
     answer = last_answer(error)
-    return isinstance(answer, Conflict) or answer.reason in ("FROZEN", "DISK_FULL", "CLOCK_AHEAD")
+    return isinstance(answer, Conflict) or answer.reason in ("FROZEN", "DISK_FULL")
 
 
 def check_ran(returned: object) -> object:
@@ -137,8 +137,8 @@ class Update:
             return found
         if found is None or self._seen_free:
             raise failure
-        # No request can be made with this partition, ID or certificate.
-        if isinstance(found, Invalid) and not isinstance(found, WrongCluster):
+        # No request can be made with this partition, ID or certificate. With a better clock one can.
+        if isinstance(found, Invalid) and not isinstance(found, WrongCluster) and found.reason != "CLOCK_AHEAD":
             raise found
         message = f"the ID may have an outcome from another call, and this one could not find out; it ended as {failure}"
         raise Unknown(message, reason=found.reason, id=self._id) from found
