@@ -13,6 +13,9 @@ internal sealed class Link
     private const int TickMs = 250;
     // A node counts as dead once its answer is overdue by so much.
     private const int GraceMs = 2000;
+    // A link takes no more calls once no answer has come for so long past a call's time, whatever bytes have.
+    // A proxy acknowledges each call for a node that is dead, and falls silent only when the calls stop.
+    private const int StallMs = 1000;
 
     private readonly Contact contact;
     private readonly CancellationTokenSource over;
@@ -22,7 +25,7 @@ internal sealed class Link
     private readonly object gate = new();
     // By their index in the stream.
     private readonly Dictionary<long, (Attempt Attempt, long SentAtMs)> unanswered = [];
-    private long sent, nowMs, heardAtMs;
+    private long sent, nowMs, heardAtMs, answeredAtMs;
     private volatile string? trouble;
     private volatile bool ended;
     private volatile bool retired;
@@ -122,6 +125,7 @@ internal sealed class Link
         lock (gate)
         {
             contact.Pulse.Beat();
+            answeredAtMs = nowMs;
             foreach (var answer in answers.Messages(1))
             {
                 var index = answer.Number(1) ?? throw new InvalidDataException("an answer has no index");
@@ -146,7 +150,9 @@ internal sealed class Link
         lock (gate)
         {
             if (contact.Pulse.Look()) heardAtMs = nowMs;
-            if ((nowMs += TickMs) - heardAtMs > GraceMs)
+            nowMs += TickMs;
+            if (nowMs - answeredAtMs > StallMs && unanswered.Values.Any(one => nowMs - Math.Max(one.SentAtMs, answeredAtMs) > one.Attempt.TimeoutMs + StallMs)) Retire();
+            if (nowMs - heardAtMs > GraceMs)
             {
                 // The others keep their time, since the node may only be slow.
                 foreach (var (index, (attempt, sentAtMs)) in unanswered)

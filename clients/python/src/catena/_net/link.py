@@ -17,6 +17,9 @@ T = TypeVar("T")
 _TICK = 0.25
 # A node counts as dead once its answer is overdue by so many seconds.
 _GRACE = 2
+# A link takes no more calls once no answer has come for so many seconds past a call's time, whatever bytes have.
+# A proxy acknowledges each call for a node that is dead, and falls silent only when the calls stop.
+_STALL = 1
 # The node may cut any page short, since `Query` checks them. Unlike the field of that name, every release takes this.
 _PAGED = ("catena-paged", "true")
 
@@ -41,7 +44,7 @@ class Link(Generic[T]):
         self._unanswered: dict[int, tuple[T, float, float]] = {}
         self._sent = 0
         # These are in seconds of ticks.
-        self._now = self._heard_at = 0.0
+        self._now = self._heard_at = self._answered_at = 0.0
         self._writing = False
         self._over = False
         method = contact.channel.calls.stream_stream("/catena.v1.Catena/Stream", response_deserializer=pb.Answers.FromString)
@@ -78,6 +81,7 @@ class Link(Generic[T]):
         why = "the stream has ended"
         try:
             while (message := await self._stream.read()) is not grpc.aio.EOF and not self._over:
+                self._answered_at = self._now
                 for answer in message.answers:
                     if attempt := self._unanswered.pop(answer.index, None):
                         self._answered(attempt[0], answer)
@@ -95,16 +99,20 @@ class Link(Generic[T]):
             if tunnel.heard != heard:
                 heard, self._heard_at = tunnel.heard, self._now
             self._now += _TICK
-            if self._now - self._heard_at > _GRACE and (overdue := self._overdue()):
+            if not self.retired and self._overdue(self._answered_at, _STALL):
+                self.retire()
+            if overdue := self._overdue(self._heard_at, _GRACE):
                 # The others keep their time, since the node may only be slow.
                 self.retired = True
                 self._give_up(overdue, "the node has gone silent")
             if self.retired and not self._unanswered:
                 self._end("the client has left the node")
 
-    def _overdue(self) -> list[int]:
-        due = self._now - _GRACE
-        return [index for index, (_, sent_at, time) in self._unanswered.items() if max(sent_at, self._heard_at) + time < due]
+    def _overdue(self, last_sign: float, grace: float) -> list[int]:
+        due = self._now - grace
+        if last_sign >= due:
+            return []
+        return [index for index, (_, sent_at, time) in self._unanswered.items() if max(sent_at, last_sign) + time < due]
 
     def _end(self, why: str) -> None:
         if self._over:
