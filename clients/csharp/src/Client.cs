@@ -106,7 +106,7 @@ public sealed class Client : IDisposable
             // It keeps no connection, since the feed may never be iterated.
             using var follower = new Follower(Nodes, start, filter, patience, closing.Token);
             return await NextAsync(follower, cancellation).ConfigureAwait(false);
-        });
+        }, feed?.Partition);
         return FollowAsync(start, filter, opening, cancellation);
     }
 

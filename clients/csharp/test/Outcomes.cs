@@ -102,9 +102,39 @@ internal sealed class Outcomes
     {
         var (openings, page) = (new Openings(), new TaskCompletionSource<Batch>());
         var opening = openings.OpenAsync(() => page.Task);
-        await openings.WaitAsync(Clock.Now, default);
+        await openings.WaitAsync(Clock.Now, default, default);
         page.SetResult(new([], "cursor", true));
         await Throws<RetryableException>(opening);
+    }
+
+    public async Task ACallToAnotherPartitionLeavesAFeedToOpen()
+    {
+        var (openings, page) = (new Openings(), new TaskCompletionSource<Batch>());
+        var opening = openings.OpenAsync(() => page.Task, "p1");
+        await openings.WaitAsync(Clock.Now, new Writer().Text(1, "p12").Written, default);
+        page.SetResult(new([], "cursor", true));
+        await opening;
+    }
+
+    public async Task AFastClockSaysNothingOfASharedId()
+    {
+        using var client = new Fake(Failure(Outcome.Invalid, Reason.ClockAhead)).Client();
+        await Throws<UnknownException>(client.UpdateAsync("p", "order", AddOne));
+    }
+
+    public async Task BytesWithoutAnswersRetireALink()
+    {
+        using var client = new Fake(Silence).Client();
+        using var closing = new CancellationTokenSource();
+        var contact = await client.Nodes.ConnectAsync(null, null, default);
+        var link = await Link.OpenAsync(contact, closing.Token);
+        link.Send(new(new(new(), TimeSpan.MaxValue), TimeSpan.FromMilliseconds(100)));
+        await Until(() =>
+        {
+            contact.Pulse.Beat();
+            return link.Retired;
+        });
+        closing.Cancel();
     }
 
     public async Task ACancelledWriteIsUnknownOnceItIsSent()

@@ -143,11 +143,12 @@ export class Client {
    */
   changes(from: Start, options: FeedOptions & CallOptions = {}): AsyncGenerator<Batch, void, undefined> {
     if (from !== "now") return this.#batches(from, options);
-    const opening = this.#dispatcher.openings.open(async () => {
+    const fetch = async (): Promise<Start> => {
       // The first response has only the start. No connection is kept, since the feed may never be iterated.
       for await (const { cursor } of this.#batches(from, options)) return { cursor };
       return from;
-    });
+    };
+    const opening = this.#dispatcher.openings.open(fetch, (options as FeedOptions | null)?.partition);
     // Its failure is told at the feed's first step.
     opening.catch(() => undefined);
     return this.#batches(opening, options);

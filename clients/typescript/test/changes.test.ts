@@ -21,9 +21,26 @@ test("a feed that opens after a later call has stopped waiting is retryable", as
   const [openings, node] = [new Openings(), new EventEmitter()];
   const opening = openings.open(() => once(node, "opened"));
   // The wait does not keep the process alive.
-  await Promise.all([openings.wait(performance.now()), setTimeout(10)]);
+  await Promise.all([openings.wait(performance.now(), Buffer.of()), setTimeout(1100)]);
   node.emit("opened");
   await assert.rejects(opening, { outcome: "RETRYABLE" });
+});
+
+test("a call to another partition leaves a feed to open", async () => {
+  const [openings, node] = [new Openings(), new EventEmitter()];
+  const opening = openings.open(() => once(node, "opened"), "p1");
+  await Promise.all([openings.wait(performance.now(), Buffer.from("\x03p12")), setTimeout(1100)]);
+  node.emit("opened");
+  await opening;
+});
+
+test("a hasty call waits for a young feed of its partition", async () => {
+  const [openings, node] = [new Openings(), new EventEmitter()];
+  const opening = openings.open(() => once(node, "opened"), "p1");
+  const waited = openings.wait(performance.now(), Buffer.from("\x02p1"));
+  assert.equal(await Promise.race([waited, setTimeout(10, "held")]), "held");
+  node.emit("opened");
+  await opening;
 });
 
 test("a feed is retryable at a member", async (t) => {

@@ -80,7 +80,7 @@ internal sealed class Dispatcher(Nodes nodes, TimeSpan patience, CancellationTok
     {
         using var stop = CancellationTokenSource.CreateLinkedTokenSource(cancellation, closing);
         stop.CancelAfter(Clock.Max(request.Deadline + LastWord - Clock.Now, TimeSpan.Zero));
-        await Openings.WaitAsync(request.Deadline, stop.Token);
+        await Openings.WaitAsync(request.Deadline, request.Call.Written, stop.Token);
         var (allowed, failures, firstFailedAt, lastFailure) = (patience, 0, default(TimeSpan?), "no node has answered");
         while (!stop.IsCancellationRequested && request.Deadline - Clock.Now >= TimeSpan.FromMilliseconds(1))
         {

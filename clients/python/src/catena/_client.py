@@ -160,7 +160,8 @@ class AsyncClient:
         if not request.now:
             return self._follow(request, None, timeout)
         self._begin(timeout)
-        return self._follow(request, self._dispatcher.openings.start(lambda: self._open(request, timeout)), timeout)
+        opening = self._dispatcher.openings.start(lambda: self._open(request, timeout), request.partition)
+        return self._follow(request, opening, timeout)
 
     async def close(self) -> None:
         """Ends the calls in progress and their connections. A feed ends after its next batch."""

@@ -106,7 +106,7 @@ export class Dispatcher {
       if (this.#closed) this.#giveUp(call, "DEADLINE", "the client is closed");
       else if (limit.signal?.aborted) this.#abort(call);
       else if (this.#held > maxHeld) this.#giveUp(call, "OVERLOADED", "the client has too many calls in progress");
-      else if (this.openings.holdCalls) void this.openings.wait(limit.deadline).then(() => this.#enqueue(call));
+      else if (this.openings.holdCalls) void this.openings.wait(limit.deadline, request.body).then(() => this.#enqueue(call));
       else this.#enqueue(call);
     });
   }

@@ -81,7 +81,11 @@ class Dispatcher:
         if size > _MAX_CALL:
             raise invalid(f"the request has {size} bytes, over the limit of 8 MiB")
         if self.openings.holds:
-            await self.openings.wait(request.deadline)
+            try:
+                async with asyncio.timeout(request.deadline - time.monotonic()):
+                    await self.openings.wait(request.deadline, request.call.SerializeToString())
+            except TimeoutError:
+                raise Retryable("the time ran out while a feed from now was opening", reason="DEADLINE") from None
         if self.closed:
             raise Retryable("the client is closed", reason="DEADLINE")
         if self._held + size > _MAX_HELD:
