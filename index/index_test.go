@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -88,6 +90,7 @@ func TestTables(t *testing.T) {
 	for name, test := range map[string]func(house){
 		"follow their records": followRecords, "are checked and repaired": checkAndRepair, "fill while in use": fillInUse, "refuse bad input": refuseBadInput,
 		"pass records that do not fit": passUnfit, "take wide records": takeWide, "pass a busy record": func(h house) { passBusy(h, hasty) },
+		"let go of wide records that are stored": letGoOfWide, "pass a busy record whose last run is late": func(h house) { passLate(h, hasty) },
 	} {
 		t.Run(name, func(t *testing.T) { test(house{t, c, name}) })
 	}
@@ -213,6 +216,79 @@ func takeWide(h house) {
 	}
 	h.update(func(run *catena.Run) error { return tooWide.Delete(run, "lot/wide") })
 	h.has(Faults{})(tooWide.Check(h.Context(), h.c, h.partition))
+}
+
+// A record's value is the number of its terms, which fill ten indexes in turn.
+func letGoOfWide(h house) {
+	table := Table{Prefix: lots.Prefix, Indexes: map[string]Terms{}}
+	for i := range 10 {
+		table.Indexes[fmt.Sprint(i)] = func(_ string, value []byte) (terms []string) {
+			all, _ := strconv.Atoi(string(value))
+			for n := i; n < all; n += 10 {
+				terms = append(terms, fmt.Sprint(n))
+			}
+			return terms
+		}
+	}
+	store := func(terms int, indexed bool) {
+		value := fmt.Append(nil, terms)
+		h.update(func(run *catena.Run) error { run.ClearPartition(); run.Put("lot/a", value); return nil })
+		entries, _ := table.entriesOf("lot/a", value)
+		for some := range slices.Chunk(entries, catena.MaxOperations) {
+			h.update(func(run *catena.Run) error {
+				for i := 0; i < len(some) && indexed; i++ {
+					run.Put(some[i], []byte("lot/a"))
+				}
+				return nil
+			})
+		}
+	}
+	has := func(entries int) {
+		h.Helper()
+		if count, err := h.c.Count(h.Context(), h.partition, catena.Prefix(entriesRoot)); count != entries || err != nil {
+			h.Errorf("there are %d entries, not %d: %v", count, entries, err)
+		}
+	}
+	store(998, true)
+	h.update(func(run *catena.Run) error { return table.Delete(run, "lot/a") })
+	has(0)
+	for _, indexed := range []bool{true, false} {
+		store(998, indexed)
+		h.put(table, "a", "5")
+		has(5)
+	}
+	store(1980, true)
+	if err := h.try(func(run *catena.Run) error { return table.Put(run, "lot/a", []byte("1981")) }); !errors.Is(err, catena.ErrInvalid) {
+		h.Errorf("growing gives %v", err)
+	}
+	for _, terms := range []int{1980, 1000, 100} {
+		h.put(table, "a", fmt.Sprint(terms))
+		has(terms)
+	}
+	h.has(Faults{})(table.Check(h.Context(), h.c, h.partition))
+}
+
+// The first run meets a conflict, and the second outlasts the deadline. On a slow machine there may be no second.
+func passLate(h house, hasty *catena.Client) {
+	for runs := 0; runs < 2 && !h.Failed(); {
+		runs = 0
+		p := &pass{client: hasty, partition: h.partition, mend: true}
+		err := p.update(h.Context(), "lot/a", func(run *catena.Run) error {
+			_, err := run.Get("lot/a")
+			if runs++; runs == 1 {
+				h.put(lots, "a", "axe")
+			} else {
+				time.Sleep(time.Second)
+			}
+			run.Put("mended", nil)
+			return err
+		})
+		if why := p.skipped.Load(); runs >= 2 && (err != nil || why == nil || !strings.Contains((*why).Error(), `"lot/a"`)) {
+			h.Errorf("the busy record is not left out: %v", err)
+		} else if runs < 2 && err != nil && !errors.Is(err, catena.ErrRetryable) && !errors.Is(err, catena.ErrUnknown) {
+			h.Fatal(err)
+		}
+	}
 }
 
 // The index's function changes the record whenever Repair has read it, so no update of it can win.

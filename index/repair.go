@@ -77,7 +77,10 @@ func (p *pass) visit(ctx context.Context, group *errgroup.Group, prefix string, 
 // findMissing looks at the entries that the record had when it was browsed. Any that it has gained since came with a Put.
 func (p *pass) findMissing(ctx context.Context, record catena.Item) error {
 	expected, unfit := p.storedEntriesOf(record.Key, record.Value)
-	if p.skip(unfit); len(expected) == 0 || len(expected) > MaxEntries {
+	if p.skip(unfit); len(expected) > MaxEntries {
+		p.skip(tooWide(record.Key))
+		return nil
+	} else if len(expected) == 0 {
 		return nil
 	}
 	s, err := p.client.Read(ctx, catena.NewQuery(p.partition).Get(record.Key).Get(expected...))
@@ -140,8 +143,11 @@ func (p *pass) update(ctx context.Context, key string, mend func(*catena.Run) er
 	if !p.mend {
 		return nil
 	}
-	_, err := p.client.Update(ctx, p.partition, mend)
-	if errors.Is(err, catena.ErrConflict) {
+	runs := 0
+	_, err := p.client.Update(ctx, p.partition, func(run *catena.Run) error { runs++; return mend(run) })
+	// Only a conflict leads to a second run. The outcome then depends on where in the last run the deadline falls.
+	late := errors.Is(err, catena.ErrUnknown) || errors.Is(err, catena.ErrRetryable)
+	if errors.Is(err, catena.ErrConflict) || late && runs > 1 {
 		p.skip(fmt.Errorf("index: the record %q is too busy to be repaired: %w", key, err))
 		return nil
 	}

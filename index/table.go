@@ -20,7 +20,11 @@ type Terms func(key string, value []byte) []string
 const MaxTerms = 200
 
 // MaxEntries is how many terms a record may have in all indexes together. It leaves room to delete the record in one commit.
+// A record that is stored with more entries may keep as many.
 const MaxEntries = 950
+
+// mostChanges is how many entries one commit can change beside the record and its guard.
+const mostChanges = catena.MaxOperations - 2
 
 // Table describes the records under a prefix, in any partition that has some. Only its methods may change them.
 type Table struct {
@@ -107,30 +111,38 @@ func (t Table) reindex(run *catena.Run, key string, entries []string) error {
 	if err != nil {
 		return err
 	}
-	before, err := t.writtenEntriesOf(run, key, old)
-	if err != nil {
-		return err
-	}
-	for _, entry := range before {
-		if !slices.Contains(entries, entry) {
-			run.Delete(entry)
+	before, _ := t.storedEntriesOf(key, old)
+	gone, due := without(before, entries), without(entries, before)
+	// A record to which later indexes have given too many entries has none of theirs. To ask which those are takes
+	// an operation for each index, and a record that has all its entries may leave no room for that.
+	switch kept := len(entries) - len(due); {
+	case len(before) <= MaxEntries:
+	case kept <= len(t.Indexes) && len(gone)+len(entries) <= mostChanges:
+		due = entries
+	default:
+		if before, err = t.writtenAmong(run, before); err != nil {
+			return err
 		}
+		gone, due = without(before, entries), without(entries, before)
 	}
-	for _, entry := range entries {
-		if !slices.Contains(before, entry) {
-			run.Put(entry, []byte(key))
-		}
+	if len(entries) > max(MaxEntries, len(before)) {
+		return tooWide(key)
+	}
+	for _, entry := range gone {
+		run.Delete(entry)
+	}
+	for _, entry := range due {
+		run.Put(entry, []byte(key))
 	}
 	return nil
 }
 
-// writtenEntriesOf returns the entries of a stored record. If later indexes have given it too many,
-// those were never written, and one entry of each index tells which.
-func (t Table) writtenEntriesOf(run *catena.Run, key string, v catena.Value) ([]string, error) {
-	entries, _ := t.storedEntriesOf(key, v)
-	if len(entries) <= MaxEntries {
-		return entries, nil
-	}
+func without(entries, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(entries), func(entry string) bool { return slices.Contains(others, entry) })
+}
+
+// writtenAmong returns those of a record's entries that are stored. One entry of each index tells for all.
+func (t Table) writtenAmong(run *catena.Run, entries []string) ([]string, error) {
 	for index := range t.Indexes {
 		inIndex := func(entry string) bool { return strings.HasPrefix(entry, t.indexPrefix(index)) }
 		first := slices.IndexFunc(entries, inIndex)
@@ -163,7 +175,7 @@ func (t Table) indexPrefix(index string) string {
 }
 
 // entriesOf returns their keys, sorted. Each holds the record's key.
-// It leaves out each index whose limits the record passes, and then returns an error too. So it does if there are over MaxEntries.
+// It leaves out each index whose limits the record passes, and then returns an error too.
 func (t Table) entriesOf(key string, value []byte) (entries []string, unfit error) {
 	for index, terms := range t.Indexes {
 		var own []string
@@ -179,9 +191,6 @@ func (t Table) entriesOf(key string, value []byte) (entries []string, unfit erro
 		default:
 			entries = append(entries, own...)
 		}
-	}
-	if len(entries) > MaxEntries {
-		unfit = invalid("the record %q has over %d terms in all indexes together", key, MaxEntries)
 	}
 	slices.Sort(entries)
 	return entries, unfit
@@ -200,6 +209,10 @@ func (t Table) storedEntriesOf(key string, v catena.Value) (entries []string, un
 func (t Table) hasEntry(key string, v catena.Value, entry string) bool {
 	entries, _ := t.storedEntriesOf(key, v)
 	return slices.Contains(entries, entry)
+}
+
+func tooWide(key string) error {
+	return invalid("the record %q has over %d terms in all indexes together", key, MaxEntries)
 }
 
 func invalid(format string, args ...any) error {
