@@ -92,7 +92,7 @@ func TestGame(t *testing.T) {
 	t.Cleanup(client.Close)
 	for name, test := range map[string]func(*testing.T, Game){
 		"wallet": testWallet, "items": testItems, "auction": testAuction, "leaderboard": testLeaderboard, "session": testSession,
-		"history": testHistory, "owners": testOwners, "consumers at the limits": testLimits,
+		"history": testHistory, "owners": testOwners, "owners without values": testBareOwners, "consumers at the limits": testLimits,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -278,6 +278,22 @@ func testOwners(t *testing.T, g Game) {
 	}
 	if holders, err := g.Count(ctx, "owners/lamp", catena.Prefix("")); err != nil || holders != 1 {
 		t.Errorf("%d candidates are left: %v", holders, err)
+	}
+}
+
+// Programs have stored holders as bare keys, under IDs that end in a slash and the version.
+func testBareOwners(t *testing.T, g Game) {
+	ctx, p := t.Context(), Player{"bare", "alice"}
+	for _, item := range []string{"horn", strings.Repeat("h", 200)} {
+		_, err := g.Commit(ctx, catena.NewTxn(p.Realm).Put(p.Key("items/"+item), nil))
+		must(t, err)
+		_, err = g.Commit(ctx, catena.NewTxn("owners/"+item).WithID(catena.NamedID("alice/bare/7").KeptFor(time.Hour)).Put("alice/bare", nil))
+		must(t, err)
+		if owner, err := g.Owner(ctx, item); owner != p {
+			t.Errorf("the owner is %v: %v", owner, err)
+		}
+		change := catena.Change{Key: p.Key("items/" + item), Value: catena.Value{Kind: catena.Bytes}}
+		must(t, g.noteOwners(ctx, &catena.Transaction{Partition: p.Realm, Version: 7, Changes: []catena.Change{change}}))
 	}
 }
 

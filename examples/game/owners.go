@@ -1,6 +1,7 @@
 package game
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ func (g Game) noteOwners(ctx context.Context, t *catena.Transaction) error {
 		}
 		// The ID keeps a write that was under way in a crash from landing after later ones.
 		holder := name + "/" + t.Partition
-		txn := catena.NewTxn("owners/" + short(item)).WithID(catena.NamedID(fmt.Sprint(short(holder), "/", t.Version)).KeptFor(time.Hour))
+		txn := catena.NewTxn("owners/" + item).WithID(catena.NamedID(fmt.Sprint(short(holder), "@", t.Version)).KeptFor(time.Hour))
 		if change.Exists() {
 			txn.Put(short(holder), []byte(holder))
 		} else {
@@ -41,12 +42,12 @@ func (g Game) noteOwners(ctx context.Context, t *catena.Transaction) error {
 
 // Owner asks the realm of each candidate, since the feed may be behind.
 func (g Game) Owner(ctx context.Context, item string) (Player, error) {
-	holders, err := g.ScanAll(ctx, "owners/"+short(item), catena.Prefix(""))
+	holders, err := g.ScanAll(ctx, "owners/"+item, catena.Prefix(""))
 	if err != nil {
 		return Player{}, err
 	}
 	for _, holder := range holders {
-		name, realm, _ := strings.Cut(string(holder.Bytes), "/")
+		name, realm, _ := strings.Cut(cmp.Or(string(holder.Bytes), holder.Key), "/")
 		p := Player{realm, name}
 		if found, err := g.Get(ctx, realm, p.Key("items/"+item)); err != nil {
 			return Player{}, err
