@@ -27,7 +27,7 @@ func (c *Client) Update(ctx context.Context, partition string, fn func(*Run) err
 
 // UpdateWithID is Update under the caller's ID, so that it can be repeated
 // from any process. If the ID has an outcome already, that is returned,
-// whatever fn does now. Otherwise an error from fn cancels the ID, for as long as that is kept.
+// whatever fn does now. Otherwise an error from fn, other than ErrInvalid, cancels the ID for as long as that is kept.
 // A call that ends before it has learnt whether there is one returns ErrUnknown.
 // The zero ID is invalid, and fn does not run.
 func (c *Client) UpdateWithID(ctx context.Context, partition string, id ID, fn func(*Run) error) (Result, error) {
@@ -119,6 +119,7 @@ func (u *update) once(ctx context.Context, fn func(*Run) error) (result Result, 
 	if err = fn(run); err == nil {
 		run.finish()
 	}
+	mistake, _ := errors.AsType[*Error](err)
 	switch {
 	case run.failure != nil && run.failure.Outcome == Conflict:
 		// If every run lost in its reads, none would meet the ID's outcome, and the deadline leaves no time to ask.
@@ -129,6 +130,11 @@ func (u *update) once(ctx context.Context, fn func(*Run) error) (result Result, 
 	case run.failure != nil:
 		// The function did not get to decide, so the ID stays free for another try.
 		result, err = u.fail(ctx, run.failure)
+	case mistake != nil && mistake.Outcome == Invalid:
+		// Nor is a bad argument a decision. If the failure stands, it keeps what the function has wrapped around it.
+		if result, ended := u.fail(ctx, mistake); ended != error(mistake) {
+			return result, false, ended
+		}
 	case err == nil && len(run.txn.ops) == 0 && run.txn.flaw == "" && !u.inDoubt && !u.shared:
 		// The last read revalidated all the others, so it is the transaction's place in the order.
 		result = Result{Version: run.version}

@@ -109,6 +109,22 @@ func TestAnUpdateReportsAnEarlierCancellation(t *testing.T) {
 	}
 }
 
+func TestAnInvalidArgumentInAnUpdateLeavesItsIDFree(t *testing.T) {
+	mistake := errors.Join(errTooPoor, &Error{Outcome: Invalid, Reason: ReasonBadRequest})
+	for _, verdict := range []wire.Outcome{conflict, replayed} {
+		p, node := beginUpdate(t, NamedID("order-1"), func(*Run) error { return mistake })
+		asked := node.next()
+		if asked.Kind == wire.KindResolve {
+			t.Fatal("the ID is cancelled")
+		}
+		if asked.answer(verdict); verdict.Replay {
+			p.expect(Applied)
+		} else if !errors.Is(p.expect(Invalid).err, errTooPoor) {
+			t.Fatalf("got %v", p.err)
+		}
+	}
+}
+
 func TestAFailedFunctionSendsNothing(t *testing.T) {
 	p, node := beginUpdate(t, ID{}, buy)
 	node.next().answer(applied, counter(0))

@@ -1,15 +1,15 @@
-# An invalid update cancelled its ID for good
+# An invalid argument in `UpdateWithID` cancelled the ID in Go
 
 Area: clients. State: fixed.
 
-**Found by** a model tester.
+**Found by** a model tester, by reading.
 
-**How it showed.** `run.spend(key, -5)` in an update with an ID ended as `INVALID` in Python and C#, and the corrected delivery was `CANCELLED`.
+**How it showed.** A function that returned `ErrInvalid`, as from an index's `Put`, used its ID up, so the corrected order could not apply. An invalid request should leave its ID free, as it does in the other clients.
 
-**Cause.** The client's own error passed through the function, and counted as its decision.
+**Cause.** Every error from the function counted as its decision.
 
-**Fix.** An `Invalid` from the function is a failure like that of a read, and leaves the ID free. A function that returns a generator, whose code would never run, is now invalid too in Python and TypeScript. It used to succeed with no effect.
+**Fix.** `ErrInvalid` ends the update like a failed read: it looks for the ID's outcome, and cancels only if one of its own runs is in doubt.
 
-**Test.** `test_an_invalid_update_leaves_its_id_free`, and its likes in C# and TypeScript.
+**Test.** `TestAnInvalidArgumentInAnUpdateLeavesItsIDFree`.
 
-**Cost.** None.
+**Cost.** A function that means to cancel its ID must return an error of its own.
