@@ -202,7 +202,7 @@ func (e *Error) recorded() bool {
 
 // foundIDFree reports whether a write's last attempt got an answer that a head gives only to an ID without an outcome.
 func (e *Error) foundIDFree() bool {
-	return e.Outcome == Conflict || e.conflicted || e.Reason == ReasonFrozen || e.Reason == ReasonDiskFull || e.Reason == ReasonClockAhead
+	return e.Outcome == Conflict || e.conflicted || e.Reason == ReasonFrozen || e.Reason == ReasonDiskFull
 }
 
 func invalid(id ID, message string) *Error {

@@ -274,3 +274,12 @@ func TestEveryCloseReturnsAfterTheCallbacks(t *testing.T) {
 		t.Fatal("a Close returned while the callback ran")
 	}
 }
+
+func TestAFastClockSaysNothingOfASharedID(t *testing.T) {
+	f := newFakeCluster(t, 1, 1)
+	f.nodes[0].always(wire.Outcome{Status: wire.Invalid, Reason: wire.ReasonClockAhead})
+	c := f.client(nil)
+	begin(t, func(ctx context.Context) (Result, error) {
+		return c.UpdateWithID(ctx, "p", NamedID("order"), func(*Run) error { return nil })
+	}).expect(Unknown)
+}

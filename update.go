@@ -179,8 +179,8 @@ func (u *update) fail(ctx context.Context, failure *Error) (Result, error) {
 		return result, err
 	case !u.shared || u.seenFree:
 		return Result{}, failure
-	case e.Outcome == Invalid && e.cause == nil:
-		// No request can be made with this partition, ID or certificate.
+	case e.Outcome == Invalid && e.cause == nil && e.Reason != ReasonClockAhead:
+		// No request can be made with this partition, ID or certificate. With a better clock one can.
 		return Result{}, e
 	}
 	return Result{}, &Error{
