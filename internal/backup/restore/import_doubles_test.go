@@ -136,10 +136,15 @@ func (s *site) importWith(lines, into string, last func() io.Reader) error {
 		}
 		return strings.NewReader(lines)
 	}}
+	return s.importThrough(s.heads(), in, into, &notes)
+}
+
+// importThrough imports as the command does, with these heads.
+func (s *site) importThrough(heads *control.Cluster, in io.ReadSeeker, into string, notes io.Writer) error {
 	_, err := jsonl.Import(s.t.Context(), s.client, in, jsonl.ImportOptions{
-		Into: into, Progress: &notes,
+		Into: into, Progress: notes,
 		MayEditIDs: func(release.Level) error { return nil },
-		WithHeads:  func(use func(*control.Cluster) error) error { return use(s.heads()) },
+		WithHeads:  func(use func(*control.Cluster) error) error { return use(heads) },
 		NewEditor: func() *namedids.Editor {
 			return namedids.NewEditor(s.t.Context(), dispatch.Options{Seeds: strings.Split(s.Address(), ","), Timeout: patience, Network: new(transport.Network)})
 		},

@@ -8,13 +8,8 @@ import (
 	"time"
 
 	"example.com/catena"
-	"example.com/catena/internal/backup/control"
-	"example.com/catena/internal/backup/jsonl"
-	"example.com/catena/internal/backup/namedids"
-	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
-	"example.com/catena/internal/dispatch"
 )
 
 // cancels reports whether a plain resolve of a name says that it never ran.
@@ -91,16 +86,9 @@ func TestAGuestThatComesAfterItsHomesCheckKeepsItsCommitFromBeingCancelled(t *te
 
 // importAsIfLater imports like a command whose clock is a whole window ahead, and so takes every earlier ID for expired.
 func (s *site) importAsIfLater(lines string) {
-	ctx, heads := s.t.Context(), s.heads()
+	heads := s.heads()
 	heads.Settings.IDWindow = 0
-	must(jsonl.Import(ctx, s.client, strings.NewReader(lines), jsonl.ImportOptions{
-		Progress:   io.Discard,
-		MayEditIDs: func(release.Level) error { return nil },
-		WithHeads:  func(use func(*control.Cluster) error) error { return use(heads) },
-		NewEditor: func() *namedids.Editor {
-			return namedids.NewEditor(ctx, dispatch.Options{Seeds: strings.Split(s.Address(), ","), Timeout: patience, Network: heads.Network})
-		},
-	}))
+	check(s.t, s.importThrough(heads, strings.NewReader(lines), "", io.Discard))
 }
 
 func TestAWholeImportIntoALongerWindowRunsNoIDOfAPartitionWithoutKeys(t *testing.T) {
