@@ -30,6 +30,8 @@ A model reviewer, who had written none of these changes, went through every test
 | `TestOneTakeBackCoversARepeatedPromotion` | The old cluster must stay closed while its archiver is paused | Right. That it opened was the bug |
 | `TestAFreezeOutlastsEveryFailure` | `freeze` must fail without the service | Right. The shards must be frozen all the same |
 | `TestALargeEntryIsInMemoryOnceAsItArrives` | It does not run with the race detector | As strict. The plain run has the same bound, and passed 50 times of 50. The detector drops pooled buffers, which the product does not |
+| `TestAnImportRefusesWhatWouldExistTwice`, itself new | Its marked case and its interrupted import are gone | Stricter. The first is a demand, and `TestAnImportStoresEachKeyOnceBesideTrades` has the second |
+| Python's `test_a_copy_has_it_or_is_invalid`, itself new | An early copy is invalid when it is used, not when it is made | Right. No copy may draw an ID of its own |
 | `TestJudge` | One row changed, and is back | The same as in 0.8.0 |
 | `TestTheEndOfAnUndatedUseFreesNoGuestThatIsNewerThanItsHome` | Its mark is gone | Stricter, with the same steps |
 | `TestAnUndatedNameIsFreeAfterItsEndInAShardThatHadAGap` | The same | Stricter |
@@ -120,6 +122,8 @@ A discard beside one full copy, and the stale reads of a range with two owners, 
 | `TestAHeadTurnsOnTheFeedThatARecoveryHasLost` | It could read a report from before the feed was back | It asks the store after the first write, and then waits for the report |
 | `TestACommandDoesNotGoByAMemberThatHasYetToReadItsLog` | Only the fifth answer was good, and it could be lost | All are good from then until the command has connected |
 | Four tests of a restart beside a standby | They stopped the standby or the cluster at once, though its first word to that cluster may fail | They wait until the cluster knows. It must at once, unless the command has warned |
+
+The new Go tests that existed by then passed twice on two cores beside ten busy loops. Python's and C#'s suites, and TypeScript's tests of outcomes, the feed and TLS, passed there once. `TestAKeptHistoryDoesNotYieldToNodesThatReturn` showed its bug in six such runs of six, and with its two nodes returning 3 s apart in either order.
 
 ## What earlier work had left weaker
 
