@@ -34,6 +34,7 @@ func (l *workload) audit() error {
 	group.SetLimit(8)
 	group.Go(l.auditSpans)
 	group.Go(l.auditLeases)
+	group.Go(l.auditOwners)
 	for i, p := range l.partitions {
 		routes := l.clients
 		if p.archived {

@@ -31,6 +31,7 @@ type fed struct {
 	time          time.Time
 	snapshot      bool
 	restored      bool
+	expired       bool
 	changes       []fedChange
 }
 
@@ -62,7 +63,9 @@ type consumer struct {
 	mu         sync.Mutex
 	partitions map[string]*mirror
 	// seen has the keys of each transaction, for the history.
-	seen       []*call
+	seen []*call
+	// owned has the commits in the owners' partitions.
+	owned      []fed
 	count      int
 	violations []violation
 }
@@ -104,8 +107,8 @@ func (l *workload) startConsumers(c *cluster) (stop func() error, _ error) {
 	}
 	l.consumers = []*consumer{
 		{name: "go", source: l.feedInGo, prefixes: under("")},
-		{name: "grpc", source: l.feedInGRPC, prefixes: under("0", "10", "span-", "saves-", "rewound-0", beaconFamily)},
-		{name: "json", source: l.feedInJSON, prefixes: under("3", "lease-", "crowd-0", "rewound-1", "names-", beaconFamily)},
+		{name: "grpc", source: l.feedInGRPC, prefixes: under("0", "10", "span-", "saves-", "rewound-0", ownedFamily, beaconFamily)},
+		{name: "json", source: l.feedInJSON, prefixes: under("3", "lease-", "crowd-0", "rewound-1", "names-", ownedFamily, beaconFamily)},
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -200,6 +203,11 @@ func (c *consumer) take(t fed) {
 	} else if t.id != "" {
 		m.transactions[t.id] = arrival{t.version, c.wholeUpTo}
 	}
+	if t.expired {
+		c.checkExpiry(&t, m)
+	} else if !t.snapshot && strings.Contains(t.partition, ownedFamily) {
+		c.owned = append(c.owned, t)
+	}
 	for _, change := range t.changes {
 		if before := m.items[change.Key]; change.added != nil && !t.changes[0].prefix && before.Counter+*change.added != change.Counter {
 			c.violate(promiseFeedState, t.partition, "version %d adds %d to %+v, and leaves %d", t.version, *change.added, before, change.Counter)
@@ -242,6 +250,7 @@ func (l *workload) auditFeed() error {
 			return err
 		}
 		c.checkAgainst(slices.Concat(l.all(), l.allSpanning()))
+		l.checkOwned(c)
 		l.keepFed(c)
 		for _, p := range l.partitions {
 			if c.follows(p.name) {

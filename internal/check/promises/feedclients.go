@@ -40,7 +40,7 @@ func (l *workload) feedInGo(ctx context.Context, cursor string, prefixes []strin
 
 func fedInGo(transactions []catena.Transaction) (all []fed) {
 	for _, t := range transactions {
-		own := fed{partition: t.Partition, id: t.ID.String(), version: uint64(t.Version), time: t.Time, snapshot: t.Snapshot, restored: t.Restored}
+		own := fed{partition: t.Partition, id: t.ID.String(), version: uint64(t.Version), time: t.Time, snapshot: t.Snapshot, restored: t.Restored, expired: t.Expired}
 		for _, c := range t.Changes {
 			change := fedChange{item: itemOf(c.Key, c.Value), prefix: c.Prefix}
 			if added, known := c.Added(); known {
@@ -108,7 +108,7 @@ func feedFailure(err error) error {
 func takeResponse(resp *api.ChangesResponse, take func([]fed, string, bool) bool) bool {
 	var all []fed
 	for _, t := range resp.GetTransactions() {
-		own := fed{partition: t.GetPartition(), id: t.GetId(), version: t.GetVersion(), time: t.GetTime().AsTime(), snapshot: t.GetSnapshot(), restored: t.GetRestored()}
+		own := fed{partition: t.GetPartition(), id: t.GetId(), version: t.GetVersion(), time: t.GetTime().AsTime(), snapshot: t.GetSnapshot(), restored: t.GetRestored(), expired: t.GetExpired()}
 		for _, c := range t.GetChanges() {
 			v := catena.Value{Version: catena.Version(cmp.Or(c.GetVersion(), t.GetVersion())), ExpiresAt: time.UnixMilli(c.GetExpiresAtMs())}
 			switch c.GetContent().(type) {

@@ -119,6 +119,8 @@ func txnOf(c *call) *catena.Txn {
 			in.PutFor(o.Key, expand(o.Value), time.Duration(o.N)*time.Millisecond)
 		case o.Kind == "renew_ms":
 			in.Renew(o.Key, time.Duration(o.N)*time.Millisecond)
+		case o.Kind == "expire_at_ms":
+			in.ExpireAt(o.Key, time.UnixMilli(o.N))
 		case o.Kind == "persist":
 			in.Persist(o.Key)
 		case o.Kind == "credit":

@@ -57,7 +57,7 @@ type item struct {
 	Value   string `json:",omitempty"`
 	Counter int64  `json:",omitempty"`
 	Version uint64 `json:",omitempty"`
-	// Deadline is in ms since 1970, or zero.
+	// Deadline is in ms since 1970, or zero. In the model, one below zero is a lifetime that has yet to be read.
 	Deadline int64 `json:",omitempty"`
 }
 

@@ -189,7 +189,7 @@ func toJSON(ops []op) []object {
 			fields[o.Kind] = string(expand(o.Value))
 		case "ttl_ms":
 			fields["put"], fields[o.Kind] = string(expand(o.Value)), o.N
-		case "set_counter", "renew_ms", "spend", "credit", "at_least", "at_most":
+		case "set_counter", "renew_ms", "expire_at_ms", "spend", "credit", "at_least", "at_most":
 			fields[o.Kind] = strconv.FormatInt(o.N, 10)
 		case "add":
 			fields["add"] = strconv.FormatInt(o.N, 10)

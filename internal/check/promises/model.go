@@ -150,7 +150,7 @@ func (s *state) add(key string, n, floor, ceiling int64, version uint64) string 
 	case sum > ceiling:
 		return "ABOVE_CEILING"
 	}
-	s.set(item{Key: key, Kind: counterKind, Counter: sum, Version: version})
+	s.set(item{Key: key, Kind: counterKind, Counter: sum, Version: version, Deadline: it.Deadline})
 	return ""
 }
 
@@ -160,6 +160,17 @@ func (s *state) step(o op, version uint64) string {
 	case "get":
 	case "put":
 		s.set(item{Key: o.Key, Kind: bytesKind, Value: o.Value, Version: version})
+	case "ttl_ms":
+		s.set(item{Key: o.Key, Kind: bytesKind, Value: o.Value, Version: version, Deadline: -o.N})
+	case "renew_ms", "expire_at_ms", "persist":
+		it := s.get(o.Key)
+		if it.Kind == "" {
+			return "MISSING"
+		}
+		it.Version, it.Deadline = version, map[string]int64{"renew_ms": -o.N, "expire_at_ms": o.N}[o.Kind]
+		s.set(it)
+	case "credit":
+		return s.add(o.Key, o.N, math.MinInt64, math.MaxInt64, version)
 	case "set_counter":
 		s.set(item{Key: o.Key, Kind: counterKind, Counter: o.N, Version: version})
 	case "add":

@@ -28,7 +28,7 @@ func workerNeeds(o *Options) []string {
 	if o.Disk > 0 {
 		needs = append(needs, "applied after "+diskFull)
 	}
-	return slices.Concat(needs, leaseNeeds(o), typeScriptNeeds(o))
+	return slices.Concat(needs, leaseNeeds(o), ownerNeeds(o), typeScriptNeeds(o))
 }
 
 // goesOn reports whether the calls, and the faults with them, must go on in a run whose duration ends at until.

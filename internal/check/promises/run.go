@@ -42,6 +42,8 @@ type Options struct {
 	Spans      int           `help:"More workers, which commit and read over several partitions." default:"12"`
 	Leases     int           `help:"More workers, which put, renew and read keys that expire. With any, one more repeats calls whose IDs end." default:"2"`
 	Names      int           `help:"More workers, which use a few named IDs again once they have ended, and repeat the earlier calls."`
+	Owners     int           `help:"More workers, which draw each property of a write by itself, on partitions of their own with an exact model." default:"6"`
+	AllPairs   bool          `help:"Go on until the owners' applied writes have had every valid pair of properties."`
 	Mixed      bool          `help:"Run all features at once: --moves, --restores, --names, --large and --three-racks, with splits, exports, imports, forget-ids and a rack that flaps."`
 	Feed       bool          `help:"Turn on the change feed of its own cluster, and follow it through every interface. Not with --disk." negatable:"" default:"true"`
 	Moves      bool          `help:"Beside the other faults, keep moving ranges between shards with reshard and isolate, and keep restoring backups to a cluster on 4 more ports. Not with --disk."`

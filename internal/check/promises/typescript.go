@@ -60,6 +60,7 @@ func (l *workload) withTypeScript(use func() error) error {
 	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: o.Workers}}
 	url := func(path string) string { return base + path }
 	l.typeScript = &relayRoute{jsonRoute{client: client, url: url}, l.clients[0]}
+	defer func() { l.typeScript = nil }()
 	return errors.Join(use(), stop())
 }
 

@@ -60,6 +60,8 @@ type workload struct {
 	zipped     []*partition
 	names      []*partition
 	spans      spans
+	owners     []*owner
+	pairs      pairsMet
 	lullEnd    atomic.Int64 // no worker begins a step before this time
 	tags       atomic.Int64
 	suspect    atomic.Pointer[string] // the node that was last stopped, and so may be out of date
@@ -114,6 +116,10 @@ func newWorkload(o *Options, h *history, addresses []string, window time.Duratio
 		p.receipts = true
 	}
 	l.spans.name(l.prefix)
+	for i := range o.Owners {
+		l.owners = append(l.owners, newOwner(l.prefix, i))
+	}
+	l.pairs.missing = o.validPairs()
 	l.suspect.Store(&addresses[0])
 	return l, nil
 }
@@ -165,10 +171,17 @@ func (l *workload) run(ctx context.Context) error {
 	firstSaver := l.options.Workers + archivists + l.options.Large
 	firstHog := firstSaver + l.options.Saves + l.options.Crowds
 	firstSharer := firstHog + l.options.Hogs + l.options.Spans + l.options.Leases + min(l.options.Leases, 1)
-	for i := range firstSharer + l.options.Names {
+	firstOwner := firstSharer + l.options.Names
+	for i := range firstOwner + len(l.owners) {
 		w := l.newWorker(i + 1)
 		step := w.step
 		switch {
+		case i >= firstOwner:
+			step = func() {
+				if w.spans.open.Load() {
+					w.stepOwner(w.owners[i-firstOwner], w.timeout())
+				}
+			}
 		case i >= firstSharer:
 			step = w.nameSharer()
 		case i == firstHog+l.options.Hogs+l.options.Spans+l.options.Leases:
