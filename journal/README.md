@@ -182,6 +182,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [bugs-after-0.8.0](bugs-after-0.8.0.md) | The first fixes after 0.8.0: what testers found, the checks, and what is open |
 | [steady-ci](steady-ci.md) | Patient clusters, turns, pinned tools, and what each run of CI showed |
 | [poison](poison.md) | Spoiling memory that is given back |
+| [owners-and-payers](owners-and-payers.md) | How the promise checker combines all features and records through a loss, and which check catches each planted fault |
 | [drawing-all-pairs](drawing-all-pairs.md) | Why the simulator draws each property of a call by itself |
 | [checks-of-level-3](checks-of-level-3.md) | The last checks: the record under faults, the upgrade, planted faults, and three seeds that fail |
 | [closing-the-known-losses](closing-the-known-losses.md) | The fixes after 0.7.0: what testers found in them, the checks, and the score |

@@ -25,4 +25,4 @@ The new draws found no new fault of the product in 5,000 seeds. With the old `se
 
 ## Not drawn
 
-A move to another partition of a key with a deadline, and a get that passes a commit's limit. The model knows neither. The interface is `promisecheck`'s part, since the simulator has only one.
+A move to another partition of a key with a deadline, and a get that passes a commit's limit. The model knows neither. The interface is [`promisecheck`'s part](owners-and-payers.md), since the simulator has only one.

@@ -22,19 +22,30 @@ func (o *operator) export(file string, flags ...string) (ran span, _ error) {
 
 // checkExport records what a new cluster has after the import of everything.
 func (o *operator) checkExport() error {
+	return o.withImport(func(spare *cluster, ran span) error { return o.load.inspect(spare, viaExport, ran) })
+}
+
+// withImport exports everything, and imports it into a new cluster for one use.
+func (o *operator) withImport(use func(spare *cluster, exported span) error) error {
 	file := filepath.Join(o.dir, "all.jsonl")
 	ran, err := o.export(file)
 	if err != nil {
 		return err
 	}
+	return o.withImportOf([]string{file}, func(spare *cluster) error { return use(spare, ran) })
+}
+
+func (o *operator) withImportOf(files []string, use func(spare *cluster) error) error {
 	return o.withSpare(backupSpare, func(spare *cluster) error {
 		if _, err := spare.persist("thaw", "--without-restore"); err != nil {
 			return err
 		}
-		if _, err := spare.persist("import", file); err != nil {
-			return err
+		for _, file := range files {
+			if _, err := spare.persist("import", file); err != nil {
+				return err
+			}
 		}
-		return o.load.inspect(spare, viaExport, ran)
+		return use(spare)
 	})
 }
 

@@ -32,6 +32,9 @@ func (n *nemesis) deck() []step {
 	if n.load.options.Steps {
 		return n.stepFaults()
 	}
+	if n.load.options.Power {
+		return []step{n.cutPower}
+	}
 	if n.load.options.Crashes {
 		return []step{n.crash, n.crash, n.flap, n.crashMost, n.blackout, n.blackout, n.blackoutTwice, n.longAbsence}
 	}

@@ -19,7 +19,7 @@ import (
 )
 
 // forceRecoveries loses acknowledged writes in each way that an operator can.
-// No model could explain that, so it has partitions of its own and is not recorded.
+// No model could explain that, so it has partitions of its own, outside the history.
 func (n *nemesis) forceRecoveries() error {
 	// Putting a folder back would take its node off its small disk.
 	if !n.load.options.Forced || n.load.options.Disk > 0 {
@@ -79,8 +79,8 @@ func (n *nemesis) forceRecovery(way string, trails []*trail) error {
 	if way == "rebuild-membership" {
 		loseService = wipe(n.members...)
 	}
-	return steps(each((*trail).begin), n.copyBefore(each((*trail).extend), absent, old),
-		n.send(syscall.SIGKILL, n.everyone()...), rollBack(old...), loseService, n.restart(50, without(n.everyone(), chain[:1])...),
+	return steps(each((*trail).begin), n.load.beginLoss, n.copyBefore(each((*trail).extend), absent, old), n.mayDropParts,
+		n.send(syscall.SIGKILL, n.everyone()...), n.load.endLoss, rollBack(old...), loseService, n.restart(50, without(n.everyone(), chain[:1])...),
 		n.force(way, absent), n.operator.serving("after "+way), each((*trail).redo), findLost,
 		n.restart(1, absent), kept, n.wait(2000), n.send(syscall.SIGKILL, absent), n.restart(1, absent), n.operator.serving("beside a kept copy"), kept,
 		n.discardKept, each((*trail).checkGuards))

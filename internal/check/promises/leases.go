@@ -205,10 +205,10 @@ func (o *Options) nodeClockError() time.Duration {
 }
 
 // wrongClocks gives one node after another, and one of the members, a wrong clock until stop is called.
-func (n *nemesis) wrongClocks() (stop func() error) {
+func (n *nemesis) wrongClocks(nodeError time.Duration) (stop func() error) {
 	o := n.load.options
 	// A node goes on from a member's last time for as long as it has no contact. If both were behind, that would be two wrong clocks.
-	member, errs := n.members[o.Seed%uint64(len(n.members))], []time.Duration{o.nodeClockError(), -o.nodeClockError()}
+	member, errs := n.members[o.Seed%uint64(len(n.members))], []time.Duration{nodeError, -nodeError}
 	memberError := time.Hour
 	if o.Seed%2 == 0 {
 		memberError, errs = -time.Hour, errs[:1]

@@ -74,8 +74,8 @@ func newCluster(o *Options, dir string) *cluster {
 			p.Args = append(p.Args, "--advertise", p.advertised)
 			c.network.processes = append(c.network.processes, p)
 		}
-		if o.Steps || o.Clocks {
-			p.switches, p.switched = filepath.Join(dir, p.Name+".faults"), object{}
+		if o.Steps || o.Clocks || o.Power {
+			p.switches, p.switched = filepath.Join(dir, p.Name+".faults"), object{"Volatile": o.Power && i < nodeCount}
 			p.Env = append(p.Env, "CATENA_FAULTS="+p.switches)
 		}
 		if o.Mixed && i < nodeCount {

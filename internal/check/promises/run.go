@@ -5,7 +5,7 @@
 //   - It uses only the public Go and TypeScript clients, JSON, gRPC with its batches and streams, the metrics and the catena command.
 //     Only processes.go imports more of the module, to start servers.
 //   - Its faults stay within what Catena promises to survive, so every violation is a defect.
-//     Only the forced recoveries go beyond that, and they end before the record begins.
+//     Only the forced recoveries go beyond that, so they come first, and only the payments of losses.go go on through them.
 //   - It succeeds only if everything was checked and held. Otherwise it keeps its folder,
 //     with the history and the logs.
 package promises
@@ -54,9 +54,11 @@ type Options struct {
 	Folders    bool          `help:"Make only the faults that harm files, come late or lose the membership service." xor:"deck"`
 	Crashes    bool          `help:"Make only crashes, of any number of processes, which is several times as many." xor:"deck"`
 	Steps      bool          `help:"Make only the faults that kill, pause or cut off a node at each step of a commit over several partitions. Needs Linux, and a program built with -tags faults." xor:"deck"`
+	Power      bool          `help:"Make only power cuts of all nodes, which take or tear their unsynced writes. Needs a program built with -tags faults." xor:"deck"`
 	Disk       int           `help:"Give each node a tmpfs of so many MiB, and make only the faults that fill them. Needs the right to mount." xor:"deck" placeholder:"MIB"`
 	ThreeRacks bool          `help:"Put the five nodes in three racks instead of five, and often leave one rack alone."`
 	Forced     bool          `help:"Before the calls, lose acknowledged writes by each kind of forced recovery, and check versions, guards and the copies that were left out. Not with --disk." negatable:"" default:"true"`
+	Payers     int           `help:"Workers that make and repeat commits over several partitions all through the forced recoveries. With --clocks, a node's clock is then 70 s off. An export is imported on 4 more ports. Not with --from."`
 	Budget     bool          `help:"Fail if a node has more memory resident than its budget. Not with --large." negatable:"" default:"true"`
 	Late       time.Duration `help:"The least time for which the only node with the newest writes stays away after a blackout." default:"35s"`
 	Lull       time.Duration `help:"Make no calls for this long before each episode of faults, and for a second or so into it."`
@@ -82,6 +84,12 @@ func Run(ctx context.Context, o *Options) error {
 	}
 	if o.Restores && (o.Binary == "" || !o.Feed || o.Disk > 0) {
 		return errors.New("--restores and --mixed need --binary and the feed, and so no --disk")
+	}
+	if o.Payers > 0 && (o.Binary == "" || !o.forcesApart()) {
+		return errors.New("--payers needs --binary and the forced recoveries, and so no --disk or --from")
+	}
+	if o.AllPairs && o.Owners == 0 {
+		return errors.New("--all-pairs needs --owners above 0")
 	}
 	if o.Dir != "" {
 		if err := os.MkdirAll(o.Dir, 0o755); err != nil {
@@ -113,7 +121,9 @@ func Run(ctx context.Context, o *Options) error {
 		if o.forcesApart() {
 			forced := filepath.Join(dir, "forced")
 			if err = os.Mkdir(forced, 0o755); err == nil {
-				err = own(forced, func(n *nemesis) error { return steps(n.forceRecoveries, n.healed, n.verify) })
+				err = own(forced, func(n *nemesis) error {
+					return steps(func() error { return n.whilePaying(n.forceRecoveries) }, n.healed, n.verify)
+				})
 			}
 		}
 		if err == nil {
@@ -224,7 +234,7 @@ func recordOwn(n *nemesis) error {
 			if err != nil {
 				return errors.Join(err, stopMoves(), stopConsumers())
 			}
-			rightClocks, stopMixing := n.wrongClocks(), n.keepMixing(faults)
+			rightClocks, stopMixing := n.wrongClocks(o.nodeClockError()), n.keepMixing(faults)
 			err = n.run(time.Now().Add(o.Duration))
 			endFaults()
 			return errors.Join(err, rightClocks(), stopMixing(), stopMoves(), stopRestores(), stopConsumers())
@@ -305,7 +315,7 @@ func judge(o *Options, h *history) error {
 	if len(violations) > 0 {
 		return fmt.Errorf("%d violations: %s", len(violations), show(broken))
 	}
-	needs := slices.Concat(workerNeeds(o), neighbourNeeds(o), restoreNeeds(o), mixedNeeds(o), feedNeeds)
+	needs := slices.Concat(workerNeeds(o), neighbourNeeds(o), restoreNeeds(o), mixedNeeds(o), paymentNeeds(o), feedNeeds)
 	if o.Moves && o.Binary != "" {
 		needs = append(needs, viaBackup)
 	}

@@ -27,6 +27,11 @@ func TestPromisesHoldWhenNodesFailBetweenTheStepsOfACommit(t *testing.T) {
 	runOwn(t, &Options{Seed: 4, Duration: 8 * time.Second, Workers: 12, Pause: 15 * time.Millisecond, Spans: 12, Steps: true, Cuts: true}, "faults")
 }
 
+// That build spoils the memory which a node gives back, so a stale name shows in the feed.
+func TestPromisesHoldForAnyPropertiesOfAWrite(t *testing.T) {
+	runOwn(t, &Options{Seed: 9, Duration: 3 * time.Second, Workers: 6, Pause: 10 * time.Millisecond, Owners: 8, Feed: true, Crashes: true}, "faults")
+}
+
 func TestPromisesHoldWhileRangesMove(t *testing.T) {
 	runOwn(t, &Options{Seed: 5, Duration: 8 * time.Second, Workers: 12, Pause: 30 * time.Millisecond, Spans: 8, Saves: 1, Leases: 2, Feed: true, Crashes: true, Moves: true})
 }

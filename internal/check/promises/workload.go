@@ -62,6 +62,7 @@ type workload struct {
 	spans      spans
 	owners     []*owner
 	pairs      pairsMet
+	payments   payments
 	lullEnd    atomic.Int64 // no worker begins a step before this time
 	tags       atomic.Int64
 	suspect    atomic.Pointer[string] // the node that was last stopped, and so may be out of date

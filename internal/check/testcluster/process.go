@@ -54,6 +54,9 @@ func Kill(processes ...*Process) {
 // Kill sends SIGKILL, and waits for the process to end.
 func (p *Process) Kill() { Kill(p) }
 
+// ExpectEnd says that the caller is about to make the process end itself, which is then no crash.
+func (p *Process) ExpectEnd() { p.markEnded() }
+
 // Stop sends SIGTERM, and returns an error unless the process exits cleanly within grace.
 func (p *Process) Stop(grace time.Duration) error {
 	run := p.markEnded()
