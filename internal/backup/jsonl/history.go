@@ -134,7 +134,7 @@ func (m *importer) eachID(ctx context.Context, only string, wanted engine.Select
 	})
 }
 
-// checkUsed refuses an export unless the partitions with a history have all its keys already. They get none.
+// checkUsed refuses an export unless the partitions with a history have all its keys already, and no others if it fills a new one. They get none.
 func (m *importer) checkUsed(ctx context.Context) error {
 	if !slices.Contains(slices.Collect(maps.Values(m.histories)), used) {
 		return nil
@@ -142,6 +142,8 @@ func (m *importer) checkUsed(ctx context.Context) error {
 	var (
 		mu      sync.Mutex
 		changed = map[string]string{}
+		// shared counts the keys that a partition and the export both have.
+		shared = map[string]int{}
 	)
 	_, _, err := m.eachBatch(ctx, "compared", func(ctx context.Context, b *batch) error {
 		if m.histories[b.partition] != used {
@@ -150,6 +152,7 @@ func (m *importer) checkUsed(ctx context.Context) error {
 		missing, other, err := compare(ctx, m.client, b.partition, b.rows)
 		mu.Lock()
 		defer mu.Unlock()
+		shared[b.partition] += len(b.rows) - len(missing)
 		for _, r := range other {
 			if hasExpired(r) {
 				m.spared.Add(1)
@@ -162,6 +165,20 @@ func (m *importer) checkUsed(ctx context.Context) error {
 		}
 		return err
 	})
+	if err == nil && len(changed) == 0 && slices.Contains(slices.Collect(maps.Values(m.histories)), unused) {
+		// A key that only the cluster has may be among those that the export brings to a new partition.
+		partitions := slices.Collect(maps.Keys(shared))
+		err = parallel.Do(ctx, len(partitions), callsAtOnce, func(ctx context.Context, i int) error {
+			name := partitions[i]
+			keys, err := m.client.CountUpTo(ctx, name, catena.Range{}, shared[name]+1)
+			if keys > shared[name] {
+				mu.Lock()
+				defer mu.Unlock()
+				changed[name] = fmt.Sprintf("the partition %.64q, which has a key that the export lacks", name)
+			}
+			return err
+		})
+	}
 	if err != nil || len(changed) == 0 {
 		return err
 	}

@@ -239,3 +239,33 @@ func TestAnImportRefusesAPartitionThatWasEmptiedLongAgo(t *testing.T) {
 	}
 	knownbug.Shows(t, "an import takes a partition that has no key and no ID left for a new one", broken)
 }
+
+func TestANewerExportDoesNotGoBesideAnOlderOne(t *testing.T) {
+	testcluster.Parallel(t)
+	alone := launch.Settings{Nodes: 1, Replicas: 1, Shards: 2}
+	old, s := start(t, alone), start(t, alone)
+	for _, shop := range []string{"stocked", "emptied"} {
+		first, second := filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
+		stock := catena.NewTxn(shop).Put("sword", nil)
+		if shop == "stocked" {
+			stock.Put("shield", nil)
+		} else {
+			old, s = start(t, alone), start(t, alone)
+		}
+		old.commit(stock)
+		old.run("export", first)
+		s.run("import", first)
+		old.commit(catena.NewTxn(shop).Delete("sword"))
+		old.commit(catena.NewTxn("buyer").Put("sword", nil))
+		old.run("export", second)
+		var broken error
+		if _, code := s.command("", io.Discard, "import", second); code != 3 || must(s.client.Get(t.Context(), "buyer", "sword")).Exists() {
+			broken = fmt.Errorf("the import beside the %s shop exits with %d", shop, code)
+		}
+		if shop == "stocked" {
+			check(t, broken)
+		} else {
+			knownbug.Shows(t, "an import does not look at a partition of which the export has no key", broken)
+		}
+	}
+}
