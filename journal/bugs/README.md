@@ -8,25 +8,30 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 | Area | Open | Fixed with a limit | Not changed | Fixed |
 |---|---|---|---|---|
-| [Backups and archives](#backups-and-archives) | 0 | 4 | 1 | 85 |
-| [Clients](#clients) | 0 | 0 | 0 | 49 |
+| [Backups and archives](#backups-and-archives) | 2 | 4 | 1 | 85 |
+| [Clients](#clients) | 0 | 0 | 1 | 59 |
 | [Commands and monitoring](#commands-and-monitoring) | 1 | 2 | 0 | 34 |
 | [Disk space](#disk-space) | 3 | 7 | 0 | 24 |
 | [Failover and repair](#failover-and-repair) | 2 | 2 | 0 | 46 |
-| [Memory and overload](#memory-and-overload) | 2 | 7 | 0 | 29 |
+| [Memory and overload](#memory-and-overload) | 3 | 8 | 0 | 29 |
 | [Reads and expiry](#reads-and-expiry) | 1 | 0 | 0 | 14 |
 | [Recovery](#recovery) | 1 | 9 | 0 | 70 |
 | [Request IDs](#request-ids) | 3 | 1 | 0 | 55 |
 | [Resharding](#resharding) | 1 | 1 | 0 | 10 |
 | [Security](#security) | 1 | 2 | 0 | 12 |
 | [Several partitions](#several-partitions) | 1 | 0 | 1 | 20 |
-| [Storage](#storage) | 0 | 1 | 0 | 19 |
+| [Storage](#storage) | 0 | 2 | 0 | 19 |
 | [Tests](#tests) | 0 | 0 | 1 | 26 |
 | [The change feed](#the-change-feed) | 0 | 0 | 0 | 21 |
 | [The gateway](#the-gateway) | 2 | 0 | 0 | 21 |
 | [Upgrades](#upgrades) | 0 | 4 | 2 | 25 |
 
 ## Backups and archives
+
+**Open**
+
+- [More ways in which an import doubles, or is refused](import-still-doubles.md)
+- [A newer export beside an older one doubles an item](newer-export-doubles-item.md)
 
 **Fixed with a limit**
 
@@ -129,6 +134,10 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 ## Clients
 
+**Not changed**
+
+- [A pickled `Txn` that waits longer than its keep is too old](python-queued-txn-too-old.md)
+
 **Fixed**
 
 - [Python's `AsyncClient` reported ten payments and made one](async-commit-drops-orders.md)
@@ -137,22 +146,31 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [Clients refused sound certificates, names and proxies](clients-refuse-sound-certificates.md)
 - [The escrow example stranded a trade, and could destroy gold](escrow-strands.md)
 - [The guide's consumers stopped for good at a long name or a restore](examples-stop-at-the-limits.md)
+- [Behind a proxy, a fast clock's update called a paid order invalid](fast-clock-calls-paid-order-invalid.md)
+- [A feed from now held sound calls, and hasty calls kept it from opening](feed-from-now-and-calls-hinder-each-other.md)
 - [A feed from now missed commits in three clients](feed-from-now-misses-commits.md)
 - [A feed in Python or C# never said that a shard was down](feed-hides-down-shard.md)
 - [A feed in Python or C# never caught up beside quick writers](feed-never-catches-up.md)
 - [TypeScript's feed read the wrong cluster, missed a silent shard, and kept the process alive](feed-typescript-follow.md)
 - [Feeds ended at a member, fell behind, and missed new nodes](feeds-lose-their-way.md)
 - [A Go client that was idle during a move never found its cluster again](idle-client-after-move.md)
-- [An invalid update cancelled its ID for good](invalid-argument-cancels-id.md)
+- [An invalid argument in `UpdateWithID` cancelled the ID in Go](invalid-argument-cancels-id.md)
 - [In TypeScript an ID never ended once its function had thrown](kept-id-cancelled-for-good.md)
 - [Deadlines were late behind a slow call](late-deadlines-behind-slow-call.md)
 - [One hung node stopped every client of a name for all nodes](name-of-many-nodes.md)
 - [`AsNewCall` had no effect after `CommitAsync`](new-call-too-old.md)
 - [The Node.js stream example hung on a silent node](node-stream-example.md)
 - [Python and C# took a short page for the whole range at a node of 0.7.0](old-node-cuts-page-short.md)
+- [The guide's `noteOwners` could not go on from what 0.8.0's had written](owners-of-old-consumer.md)
+- [Behind a proxy, Python and C# stayed with a silent node](proxy-hides-silent-node.md)
 - [Python's gRPC connection did not check the server's role](python-checks-no-role.md)
+- [The copies of a Python template were paid once](python-copies-pay-once.md)
 - [Python hung in a finalizer, at exit and after a fork](python-hangs-in-a-finalizer.md)
 - [Python could not connect once its main thread had ended, or its executor was busy](python-needs-the-default-executor.md)
+- [A `Txn` that release 0.8.0 had pickled did not load](python-old-pickle-does-not-load.md)
+- [After a fork, Python did not see its node's connection end](python-pool-hides-closed-connection.md)
+- [Another program could use up a Python client's files](python-port-uses-up-files.md)
+- [A busy record still stopped `Repair`, if the deadline fell within a commit](repair-stops-at-late-run.md)
 - [One wide or busy record stopped an index's `Repair` for all others](repair-stops-at-one-record.md)
 - [With a fast clock, an update that gave up took its whole timeout](resolve-ignores-its-offer.md)
 - [A call ran after its resolve had said that it never would](resolved-call-runs.md)
@@ -167,6 +185,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [Python and C# cut a connection that was busy with a large call](slow-link-counts-as-silence.md)
 - [A paid order was `INVALID` when its repeat had no time left](spent-timeout-ends-doubt.md)
 - [An ID that was stored as text came back as another ID](stored-id-pays-twice.md)
+- [A wide record that 0.8.0 had indexed could not be deleted or shrunk](stored-wide-record-stays.md)
 - [A Go `Txn` kept the wrong beginning](txn-keeps-wrong-beginning.md)
 - [A Python `Txn` got two IDs, between threads or processes](txn-takes-two-ids.md)
 - [A quiet TypeScript consumer yielded nothing after a GOAWAY](typescript-feed-silent-after-goaway.md)
@@ -339,11 +358,13 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 **Open**
 
+- [Holds with large values take a small node far past its memory](guest-saves-pass-memory.md)
 - [Many commits over several partitions passed a node's memory](many-spanning-calls-pass-memory.md)
 - [A small write waited until a large one of its shard was applied](small-writes-pass-a-large-entry.md)
 
 **Fixed with a limit**
 
+- [A common deadline took an idle node far past its memory](common-deadline-passes-memory.md)
 - [A flood of large values now and then passed the budget](large-values-borrow-the-margin.md)
 - [A long call stopped its shard's other partitions](long-calls-stop-their-shard.md)
 - [A node passed its memory after a pause](paused-node-passes-memory.md)
@@ -655,6 +676,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 **Fixed with a limit**
 
 - [One file's damaged inode kept the whole node down](bad-inode-ends-node.md)
+- [A small file's damaged inode still kept the whole node down](bad-inode-of-small-file-ends-node.md)
 
 **Fixed**
 
