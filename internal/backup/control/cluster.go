@@ -79,10 +79,13 @@ func (c *Cluster) Head(shard cluster.ShardID) (string, error) {
 }
 
 // Refresh keeps the old status if it gets no new one, and so the next attempt reports the trouble.
-func (c *Cluster) Refresh(ctx context.Context) {
+func (c *Cluster) Refresh(ctx context.Context) { c.RefreshAfter(ctx, statusLife) }
+
+// RefreshAfter is Refresh for a status of at least this age.
+func (c *Cluster) RefreshAfter(ctx context.Context, age time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Since(c.fetched) < statusLife {
+	if time.Since(c.fetched) < age {
 		return
 	}
 	_, _ = c.renewLocked(ctx)

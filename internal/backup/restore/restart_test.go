@@ -3,11 +3,13 @@ package restore_test
 import (
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"example.com/catena"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
@@ -130,4 +132,24 @@ func TestNoFreezeOrCessionIsReportedThatTheServiceLacks(t *testing.T) {
 	if _, err := heads.Cede(t.Context(), cluster.NewPromotion("heir")); err == nil {
 		t.Error("a cession succeeds without the service")
 	}
+}
+
+func TestTheArchiverOpensAShardThatHasNoRange(t *testing.T) {
+	testcluster.Long(t)
+	testcluster.InjectsFaults(t)
+	old, dir := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2}), filepath.Join(t.TempDir(), "archive")
+	old.run("feed", "--keep", "1h")
+	old.run("reshard", "1")
+	old.archiveTo(dir)
+	newSite(t).followKnownTo(old, dir).end(syscall.SIGKILL)
+	emptied := must(old.Chain(t.Context(), 1))[0]
+	emptied.Kill()
+	check(t, emptied.Start())
+	check(t, old.WaitUp(t.Context()))
+	// The writes keep the archive moving, so that nothing else makes its command ask for the status.
+	eventually(t, "the emptied shard opens", func() bool {
+		old.commit(catena.NewTxn("clock").Add("ticks", 1))
+		status, err := old.Status(t.Context())
+		return err == nil && status.Current && status.Ready
+	})
 }

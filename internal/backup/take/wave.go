@@ -23,6 +23,8 @@ import (
 
 // A wave has the heads store the new records of all shards, and adds one entry to the archive.
 
+const calmStatusLife = 5 * time.Second
+
 // wave fills an entry and adds it. It then waits until the next is due.
 func (f *follower) wave(ctx context.Context, e *format.Entry) error {
 	due, before := time.Now().Add(format.WaveEvery), e.Through
@@ -65,6 +67,8 @@ func (f *follower) wave(ctx context.Context, e *format.Entry) error {
 	if stuck || e.Through == before {
 		f.Refresh(ctx)
 	}
+	// A shard with no range has no place that could be stuck, and only the status shows that it waits for the archiver.
+	f.RefreshAfter(ctx, calmStatusLife)
 	if !behind {
 		sleep.For(ctx, time.Until(due))
 	}
