@@ -8,7 +8,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 | Area | Open | Fixed with a limit | Not changed | Fixed |
 |---|---|---|---|---|
-| [Backups and archives](#backups-and-archives) | 2 | 4 | 1 | 85 |
+| [Backups and archives](#backups-and-archives) | 2 | 4 | 1 | 86 |
 | [Clients](#clients) | 0 | 0 | 1 | 59 |
 | [Commands and monitoring](#commands-and-monitoring) | 1 | 2 | 0 | 34 |
 | [Disk space](#disk-space) | 3 | 7 | 0 | 24 |
@@ -63,6 +63,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [`restore --partition --as` erased acknowledged keys](copy-erases-keys.md)
 - [An export had a state that the cluster never had](cut-has-write-before-it-commits.md)
 - [One damaged file barred a whole archive](damaged-archive-file.md)
+- [A shard with no range waits for an archiver that runs](emptied-shard-waits-for-running-archiver.md)
 - [`import --overwrite` deleted a live key](expired-line-deletes-live-key.md)
 - [Import took a broken export for a whole one](export-cut-at-line-end.md)
 - [An export ended when a connection brought damaged bytes](export-ends-at-damaged-bytes.md)
