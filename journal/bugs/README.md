@@ -20,7 +20,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 | [Resharding](#resharding) | 1 | 1 | 0 | 10 |
 | [Security](#security) | 1 | 2 | 0 | 12 |
 | [Several partitions](#several-partitions) | 1 | 0 | 1 | 20 |
-| [Storage](#storage) | 0 | 2 | 0 | 19 |
+| [Storage](#storage) | 1 | 1 | 0 | 19 |
 | [Tests](#tests) | 0 | 0 | 1 | 26 |
 | [The change feed](#the-change-feed) | 0 | 0 | 0 | 21 |
 | [The gateway](#the-gateway) | 2 | 0 | 0 | 21 |
@@ -674,10 +674,13 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 ## Storage
 
+**Open**
+
+- [A small file's damaged inode keeps the whole node down](bad-inode-of-small-file-ends-node.md)
+
 **Fixed with a limit**
 
 - [One file's damaged inode kept the whole node down](bad-inode-ends-node.md)
-- [A small file's damaged inode still kept the whole node down](bad-inode-of-small-file-ends-node.md)
 
 **Fixed**
 

@@ -1,6 +1,6 @@
-# A small file's damaged inode still kept the whole node down
+# A small file's damaged inode keeps the whole node down
 
-Area: storage. State: fixed with a limit.
+Area: storage. State: open.
 
 **Found by** a model tester of [the first fix](bad-inode-ends-node.md).
 
@@ -8,14 +8,11 @@ Area: storage. State: fixed with a limit.
 
 **Cause.** Such a name is stuck: no file can be renamed to it, and it cannot be removed. The first fix named single calls, and missed these.
 
-**Fix.** `durable.Stuck` now says for any call whether a name is the cause, or the disk. There are three kinds of file:
+**Fix, in part.** `durable.Stuck` says for any call whether a name is the cause, or the disk.
 
-- All of a shard's names go through one file system, `disk.BlameStuck`. A file that cannot be removed stays. Any other call that meets one costs that database. This also covers the rename of the format's file, which the tester had not reached.
-- The four files with fixed names take a detour, under a second name. It counts first, since the old content may become readable again. Going on without the file would have been simpler, but a stale list of runs or databases would then return.
+- All of a shard's names go through one file system, `disk.BlameStuck`. A file that cannot be removed stays. Any other call that meets one costs that database.
 - If `LOCK` is stuck, the folder itself is locked. A second lock file would not exclude a process that could still lock the first. Members do the same.
 
-**Cost.** One more look at a name for each such read or write.
+**What was taken out again.** In 58e61986 the four files with fixed names took a detour under a second name, which counted first. Another model tester repaired the file system and went back to 0.8.0, which knows no detour and so read the old `identity`. That vouched for a log which had gone back. With the other two disks empty, the shard opened without three of six acknowledged keys, in 5 of 5 runs. On the way forward, the stale detour made a node disown a complete copy. A node that stays down is the lesser harm. A detour needs a level, so that no older program opens the folder.
 
-**Limit.** A second bad inode, that of a detour, ends the node, as that of a folder or of a log's bookmark does. Release 0.8.0 knows no detour. So after a repair of the file system, start this release once before you go back.
-
-**Tests.** `TestOneBadInodeCostsTheFolderNothing`, `TestAWitnessWithABadInodeStillExposesAnOlderLog` and `TestACatalogWithABadInodeGoesOnListingDatabases`. `TestAFileWithABadInodeCostsAtMostItsReplica` now also flushes and starts again.
+**Tests.** `TestAFileWithABadInodeCostsAtMostItsReplica` now also flushes and starts again. `TestOneBadInodeCostsTheFolderNothing` is marked for the identity's files.

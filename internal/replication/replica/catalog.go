@@ -22,7 +22,8 @@ const catalogFile = "databases-1"
 // a log from one whose database is lost, with entries that the log has forgotten.
 // A shard is listed before its database takes anything.
 type catalog struct {
-	file durable.FixedFile
+	fs   vfs.FS
+	path string
 
 	mu      sync.Mutex
 	shards  map[cluster.ShardID]bool
@@ -35,8 +36,8 @@ type catalog struct {
 
 // openCatalog keeps those of the log's shards that are listed. If the file is missing or damaged, the log alone judges.
 func openCatalog(fsys vfs.FS, dir string, log Log) (*catalog, error) {
-	c := &catalog{file: durable.FixedFile{FS: fsys, Path: fsys.PathJoin(dir, catalogFile)}, shards: map[cluster.ShardID]bool{}, version: 1}
-	data, err := c.file.Read()
+	c := &catalog{fs: fsys, path: fsys.PathJoin(dir, catalogFile), shards: map[cluster.ShardID]bool{}, version: 1}
+	data, err := durable.ReadFile(fsys, c.path)
 	if err != nil && !durable.Lost(err) {
 		return nil, fmt.Errorf("read the list of databases: %w", err)
 	}
@@ -85,7 +86,7 @@ func (c *catalog) save(atLeast int) error {
 	c.mu.Lock()
 	shards, version := slices.Sorted(maps.Keys(c.shards)), c.version
 	c.mu.Unlock()
-	if _, err := c.file.Replace(encodeCatalog(shards)); err != nil {
+	if err := durable.ReplaceFile(c.fs, c.path, encodeCatalog(shards)); err != nil {
 		return fmt.Errorf("write the list of databases: %w", err)
 	}
 	c.saved = version

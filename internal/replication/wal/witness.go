@@ -63,7 +63,7 @@ func newWitness(fsys vfs.FS, dir string) witness {
 
 // readWitness returns the zero place unless the file is intact.
 func (l *Log) readWitness() (place, error) {
-	b, err := durable.FixedFile{FS: l.fs, Path: l.witness.path}.Read()
+	b, err := durable.ReadFile(l.fs, l.witness.path)
 	if err != nil && !durable.Lost(err) {
 		return place{}, err
 	}
@@ -74,12 +74,11 @@ func (l *Log) readWitness() (place, error) {
 }
 
 // openWitness replaces the file durably, since what it said of a lost log would condemn the next one too.
-func (l *Log) openWitness() error {
-	path, err := durable.FixedFile{FS: l.fs, Path: l.witness.path}.Replace(l.syncedTo.encode())
-	if err != nil {
+func (l *Log) openWitness() (err error) {
+	if err := durable.ReplaceFile(l.fs, l.witness.path, l.syncedTo.encode()); err != nil {
 		return err
 	}
-	l.witness.handle, err = l.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	l.witness.handle, err = l.fs.OpenReadWrite(l.witness.path, vfs.WriteCategoryUnspecified)
 	return err
 }
 

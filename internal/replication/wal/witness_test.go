@@ -2,14 +2,10 @@ package wal
 
 import (
 	"errors"
-	"os"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"example.com/catena/internal/base/protocol/cluster"
-	"example.com/catena/internal/check/badinode"
 )
 
 func TestAnOlderCopyOfTheLogIsDamaged(t *testing.T) {
@@ -47,24 +43,4 @@ func TestAnOlderCopyOfTheLogIsDamaged(t *testing.T) {
 			must(t, l.Close())
 		}
 	}
-}
-
-func TestAWitnessWithABadInodeStillExposesAnOlderLog(t *testing.T) {
-	o, older := testOptions(vfs.Default, nil), t.TempDir()
-	o.Dir = t.TempDir() + "/log"
-	l := mustOpen(t, o)
-	must(t, errors.Join(l.Close(), os.CopyFS(older, os.DirFS(o.Dir))))
-	o.FS = badinode.Of(t, l.witness.path)
-	for seq := range cluster.Seq(2) {
-		if l = mustOpen(t, o); l.Damaged() {
-			t.Fatal("the log is damaged")
-		}
-		l.Shard(0).Append(sized(seq+1, 10))
-		must(t, errors.Join(l.awaitAll(), l.Close()))
-	}
-	must(t, errors.Join(os.RemoveAll(o.Dir), os.CopyFS(o.Dir, os.DirFS(older))))
-	if l = mustOpen(t, o); !l.Damaged() {
-		t.Error("an older copy of the log passes for sound")
-	}
-	must(t, l.Close())
 }

@@ -92,7 +92,7 @@ func (f *Folder) readIdentity(name cluster.NodeName) (identity, error) {
 	var failures []error
 	for _, file := range []string{identityFile, identityCopy} {
 		var id identity
-		data, err := f.file(file).Read()
+		data, err := durable.ReadFile(f.fs, f.path(file))
 		if err == nil {
 			id, err = decodeIdentity(data)
 		}
@@ -140,7 +140,7 @@ func (f *Folder) storeLocked(id identity) error {
 		return err
 	}
 	for _, file := range []string{identityFile, identityCopy} {
-		if _, err := f.file(file).Replace(data); err != nil {
+		if err := durable.ReplaceFile(f.fs, f.path(file), data); err != nil {
 			return err
 		}
 	}
@@ -150,10 +150,6 @@ func (f *Folder) storeLocked(id identity) error {
 }
 
 func (f *Folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
-
-func (f *Folder) file(name string) durable.FixedFile {
-	return durable.FixedFile{FS: f.fs, Path: f.path(name)}
-}
 
 // LogDir is the folder of the node's log.
 func (f *Folder) LogDir() string { return f.path("log") }

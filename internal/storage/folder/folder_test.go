@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"example.com/catena/internal/base/files/durable"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/check/badinode"
+	"example.com/catena/internal/check/knownbug"
 )
 
 const testDir = "data/n1"
@@ -105,6 +105,14 @@ func TestOneBadInodeCostsTheFolderNothing(t *testing.T) {
 			f, want := start(t, vfs.Default, true)
 			must(t, errors.Join(f.Close(), os.WriteFile(f.path(identityFile+durable.TempSuffix), nil, 0o600)))
 			bad := badinode.Of(t, f.path(name))
+			if name != lockFile {
+				f, err := Open(bad, testDir, "n1")
+				if err == nil {
+					_, _, err = f.BeginRun(true)
+					must(t, f.Close())
+				}
+				knownbug.Shows(t, "a bad inode of a node's small file stops the node", err)
+			}
 			// In the end the file is readable again, with its old content.
 			for _, fs := range []vfs.FS{bad, bad, vfs.Default} {
 				f, runs := start(t, fs, true)
@@ -115,9 +123,6 @@ func TestOneBadInodeCostsTheFolderNothing(t *testing.T) {
 				refused(t, vfs.Default, "n1", "another node using it")
 				must(t, f.Close())
 				want = runs
-			}
-			if left, _ := filepath.Glob(f.path("*.detour")); len(left) > 0 {
-				t.Errorf("%v is left", left)
 			}
 		})
 	}
