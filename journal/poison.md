@@ -24,6 +24,6 @@ Working space is filled for each call, and one large call leaves it large. So on
 
 ## What it does not cover
 
-The pools of Pebble, connect, gzip and zstd. Objects that are cleared before they are pooled need none: layers, fair rooms, turns and the gateway's workspaces. The bundles of `recycle` hold only pointers to calls, which are spoilt themselves.
+The pools of Pebble, connect, gzip and zstd. Objects that are cleared before they are pooled need none: layers, fair rooms, turns and the gateway's workspaces. The bundles of `recycle` hold only pointers to calls, which are spoilt themselves. Three more were read, and hand no memory out: the buffer of the faulty file system's copies, a spill's read-ahead, and the batches of `rounds`.
 
 Poison alone finds nothing unless a check looks at the result. The test that made the very call only counted the keys. And the simulator had to [draw the call](drawing-all-pairs.md) first.

@@ -34,7 +34,8 @@ On 32 cores, with nothing else running.
 | Commit | Result | Time | Peak load | Disk taken |
 |---|---|---|---|---|
 | e6c70c55 | One failure: a count of allocations under the race detector, in a test whose server had just got checksums | 22:31 | 124 | 23 GB, with the tools and the build cache |
+| b4e77e00 | Passed, with the store's race pass beside that of the backups | 16:39 | 158 | 24 GB, likewise |
 
 ## Not done
 
-The aims were five passes in a row and 15 minutes. The race pass of the backups takes over 8 minutes at a load of 13, since seven clusters at once mostly wait. A weight of 1.5 would save about two minutes, but was not tried, since that pass is where tests had timed out. The disk that the tests take by themselves was not measured apart from the build cache.
+The aims were five passes in a row and 15 minutes. The race pass of the backups takes 7 to 8 minutes, and had a load of 13 by itself, since seven clusters at once mostly wait. A weight of 1.5 would save about two minutes, but was not tried, since that pass is where tests had timed out. The disk that the tests take by themselves was not measured apart from the build cache.
