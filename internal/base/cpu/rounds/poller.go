@@ -13,5 +13,10 @@ const (
 // last call. ended says that no more bytes will come. The watch must be stopped before the socket
 // is closed. It fails with errors.ErrUnsupported on a system other than Linux.
 func (p *Pool) Watch(fd int, changed func(readable, ended bool)) (stop func(), err error) {
-	return p.poller.watch(fd, changed)
+	return p.poller.watch(fd, true, changed)
+}
+
+// WatchArrivals is Watch for a socket whose room does not matter. One for datagrams makes room with each that it sends.
+func (p *Pool) WatchArrivals(fd int, arrived func()) (stop func(), err error) {
+	return p.poller.watch(fd, false, func(bool, bool) { arrived() })
 }

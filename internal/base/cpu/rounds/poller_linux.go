@@ -209,13 +209,16 @@ func (p *poller) poll(now time.Time) {
 	}
 }
 
-func (p *poller) watch(fd int, changed func(readable, ended bool)) (stop func(), err error) {
+func (p *poller) watch(fd int, room bool, changed func(readable, ended bool)) (stop func(), err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.watchers == nil {
 		return nil, net.ErrClosed
 	}
-	event := &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(fd)}
+	event := &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(fd)}
+	if room {
+		event.Events |= unix.EPOLLOUT
+	}
 	if err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, fd, event); err != nil {
 		return nil, err
 	}

@@ -36,7 +36,9 @@ func (p *poller) nap(time.Duration) cause            { return 0 }
 func (p *poller) glance() cause                      { return 0 }
 func (p *poller) poll(time.Time)                     {}
 
-func (p *poller) watch(int, func(bool, bool)) (func(), error) { return nil, errors.ErrUnsupported }
+func (p *poller) watch(int, bool, func(bool, bool)) (func(), error) {
+	return nil, errors.ErrUnsupported
+}
 
 // No loop gets a seat here.
 func pin(int) bool { return false }

@@ -64,7 +64,7 @@ func TestAnEpollThatHasLetGoOfTheSocketsHearsWhatCameMeanwhile(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer unix.Close(socket)
-	stop, err := p.watch(socket, func(bool, bool) {})
+	stop, err := p.watch(socket, true, func(bool, bool) {})
 	if err != nil {
 		t.Fatal(err)
 	}
