@@ -11,6 +11,7 @@ import (
 	"example.com/catena/internal/admin/monitor"
 	"example.com/catena/internal/admin/partitions"
 	"example.com/catena/internal/admin/statuspage"
+	"example.com/catena/internal/base/net/datagram"
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/replication/feedserver"
@@ -121,6 +122,19 @@ func place(c *cluster.Config, p cluster.Peer) string {
 	return middle
 }
 
+func (n *node) collectDatagrams(s monitor.Scrape) {
+	counts := new(datagram.Counts)
+	if n.datagrams != nil {
+		counts = &n.datagrams.Counts
+	}
+	s.Gauge("datagram_sessions", "Connections of clients beside which UDP has been seen to work.", float64(counts.Proved.Load()))
+	s.Counter("datagrams_received_total", "UDP datagrams that the node has read.", float64(counts.Received.Load()))
+	s.Counter("datagrams_refused_total", "Those of them that were damaged, forged, doubled or for a connection that had ended or had to wait.", float64(counts.Refused.Load()))
+	s.Counter("datagrams_sent_total", "UDP datagrams that the node has sent.", float64(counts.Sent.Load()))
+	s.Counter("datagram_checks_total", "Times that a client has asked whether a late call or its answer was lost.", float64(counts.Checks.Load()))
+	s.Counter("datagrams_repaired_total", "Datagrams to or from clients that were missing then, and were sent again by TCP.", float64(counts.Repaired.Load()))
+}
+
 func (n *node) collect(s monitor.Scrape) {
 	health := n.currentHealth()
 	s.Flag("node_in_contact", "Whether the node has a stream to the membership leader.", n.agent.InContact())
@@ -128,6 +142,7 @@ func (n *node) collect(s monitor.Scrape) {
 	s.Gauge("node_cut_neighbours", "Chain neighbours that the node cannot hear.", float64(len(health.Cut)))
 	s.Counter("node_peer_writes_total", "Writes to sockets that lead to other nodes.", float64(n.mesh.Writes()))
 	s.Counter("node_rounds_total", "Rounds in which the node has read its streams and stepped its replicas.", float64(n.rounds.Rounds()))
+	n.collectDatagrams(s)
 	s.Gauge("node_memory_budget_bytes", "The node's --memory.", float64(n.Memory))
 	for name, account := range n.memory.Accounts() {
 		s.Gauge("memory_reserved_bytes", "Memory that work in progress holds.", float64(account.Reserved()), "account", name)

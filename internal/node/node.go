@@ -18,6 +18,7 @@ import (
 	"example.com/catena/internal/base/cpu/rounds"
 	"example.com/catena/internal/base/memory/buffer"
 	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/datagram"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/wake"
@@ -52,6 +53,8 @@ type node struct {
 	fatal   func(error)
 	rounds  *rounds.Pool
 	retired wake.Flag
+	// datagrams is nil if the node has no UDP port.
+	datagrams *datagram.Hub
 	// startAgain ends Run with ErrStartAgain.
 	startAgain wake.Flag
 
@@ -100,6 +103,10 @@ func serveNode(ctx context.Context, o Options) error {
 	defer stop(nil)
 	n := &node{Options: o, rounds: pool, logger: slog.Default().With("node", o.Name), budget: divide(o.Memory), fatal: stop, retired: wake.New(), startAgain: wake.New()}
 	n.memory = ledger.New(n.budget.floor)
+	if n.datagrams, err = datagram.Listen(listener.Addr(), pool, cores.Count(), &n.memory.Reads); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		n.logger.Warn("cannot open the UDP port, so all calls will use TCP, which takes more CPU", "address", listener.Addr(), "error", err)
+	}
+	defer n.datagrams.Close()
 	// A start may wait for disk space without end, or in a database that has met a fatal error.
 	started := make(chan error, 1)
 	go func() { started <- n.start(alive) }()
@@ -205,7 +212,7 @@ func (n *node) start(ctx context.Context) error {
 	}
 	n.replicas, err = replica.Start(ctx, replica.Options{
 		Self: n.self, Machine: machine, Sizes: replica.UsualSizes, Ledger: n.memory,
-		Rounds: n.rounds, Peers: n.mesh, Doubts: n.mesh.Doubts, Locate: n.locate, ConfigOf: n.configOf, Fatal: n.fatal, Logger: n.logger,
+		Rounds: n.rounds, Datagrams: n.datagrams, Peers: n.mesh, Doubts: n.mesh.Doubts, Locate: n.locate, ConfigOf: n.configOf, Fatal: n.fatal, Logger: n.logger,
 		ClockDoubt: n.agent.ClockDoubt, ClockLag: n.agent.ClockLag, ClockLead: n.agent.ClockLead, ClusterTime: n.agent.ClusterTime, LogCrowded: n.log.Crowded, Bystander: n.bystander,
 		SlowCall: n.SlowCall,
 		Report: func(r cluster.Report) {

@@ -62,14 +62,15 @@ func (f frame) decode(calls []store.Call) []store.Call {
 // refuse gives every call in the frame the one reply.
 func (f frame) refuse(shard cluster.ShardID, reply []byte) {
 	f.lease.Release()
-	f.client.send(shard, 1, func(b []byte) []byte {
-		calls := 0
-		for d := wire.NewDecoder(f.body); d.More(); calls++ {
-			if tag, _, _ := wire.DecodeCall(&d); d.Err() == nil {
-				b = wire.AppendAnswer(b, tag, reply)
-			}
+	answers, held := buffer.New(buffer.Least)
+	defer held.Release()
+	calls := 0
+	for d := wire.NewDecoder(f.body); d.More(); calls++ {
+		if tag, _, _ := wire.DecodeCall(&d); d.Err() == nil {
+			answers = wire.AppendAnswer(answers, tag, reply)
 		}
-		f.client.server.TurnedAway.Count(reply, calls)
-		return b
-	})
+	}
+	if f.client.server.TurnedAway.Count(reply, calls); !f.client.sendSmall(shard, 1, answers) {
+		f.client.send(shard, 1, encodedRun(answers).Append)
+	}
 }

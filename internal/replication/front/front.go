@@ -13,6 +13,7 @@ import (
 
 	"example.com/catena/internal/base/cpu/rounds"
 	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/datagram"
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/release"
@@ -24,6 +25,8 @@ type Options struct {
 	Ledger *ledger.Ledger
 	// Rounds reads and writes the connections.
 	Rounds *rounds.Pool
+	// Datagrams is nil if clients have only their streams.
+	Datagrams *datagram.Hub
 	// Now is the node's clock. The times of calls count from Started.
 	Now     func() time.Time
 	Started time.Time
@@ -52,14 +55,19 @@ func (s *Server) Connect(answers Outlet, caller transport.Caller, hangUp func())
 
 // ServeClient upgrades a connection to the client protocol.
 func (s *Server) ServeClient(w http.ResponseWriter, r *http.Request, maps Maps) {
+	session := s.node.Datagrams.Grant(w, r)
 	conn, err := transport.Accept(w, r)
 	if err != nil {
+		session.Close()
 		return
 	}
-	c := &Client{conn: conn, caller: transport.CallerOf(r.Context()), wantsShort: wire.WantsShortAnswers(r.Header), maps: maps, server: s}
+	c := &Client{conn: conn, session: session, caller: transport.CallerOf(r.Context()), wantsShort: wire.WantsShortAnswers(r.Header), maps: maps, server: s}
 	c.levelsBehind = release.Highest - min(wire.SenderLevel(r.Header), release.Highest)
 	c.serve()
 }
+
+// Relay sends what Answers.Entrust has appended on another node. It does not keep the bytes.
+func (s *Server) Relay(sealed []byte) { s.node.Datagrams.Relay(sealed) }
 
 // newSender has no limit of its own: see Client.Behind.
 func (s *Server) newSender(c *Client) *transport.Sender {

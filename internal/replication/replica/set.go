@@ -20,6 +20,7 @@ import (
 	"example.com/catena/internal/base/cpu/rounds"
 	"example.com/catena/internal/base/memory/buffer"
 	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/datagram"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/wake"
@@ -38,7 +39,9 @@ type Options struct {
 
 	// Rounds serves the connections of clients.
 	Rounds *rounds.Pool
-	Peers  Peers
+	// Datagrams may be nil.
+	Datagrams *datagram.Hub
+	Peers     Peers
 	// Locate returns the newest configuration of the shard that is thought to own a hash. Either may be nil, and messages to other heads are then lost.
 	Locate func(cluster.Hash) *cluster.Config
 	// ConfigOf is the same for a shard.
@@ -127,7 +130,7 @@ type Set struct {
 func Start(ctx context.Context, o Options) (*Set, error) {
 	s := &Set{Options: o, ChecksDue: wake.New(), ctx: ctx, started: o.Scheduler.Now(), fetchPermits: newPermits(o.Scheduler), applyPermits: newPermits(o.Scheduler)}
 	s.Front = front.NewServer(ctx, front.Options{
-		Ledger: o.Ledger, Rounds: o.Rounds, Now: o.Scheduler.Now, Started: s.started, Queues: s.queuesOf, Share: s.share,
+		Ledger: o.Ledger, Rounds: o.Rounds, Datagrams: o.Datagrams, Now: o.Scheduler.Now, Started: s.started, Queues: s.queuesOf, Share: s.share,
 	})
 	s.commitTimes = newTimes("catena_commit_duration_seconds", "Time from the execution of a batch of writes to its answers.")
 	s.readTimes = newTimes("catena_read_duration_seconds", "Time from the first arrival in a batch of reads to its answers.")

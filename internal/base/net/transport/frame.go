@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"iter"
 
 	"example.com/catena/internal/base/memory/buffer"
 	"example.com/catena/internal/base/protocol/cluster"
@@ -25,6 +26,30 @@ func BeginFrame(b []byte, shard cluster.ShardID) []byte {
 
 // EndFrame fills in the length of a frame.
 func EndFrame(frame []byte) { setFrameSize(frame, len(frame)) }
+
+// FrameSize is that of a frame with this body.
+func FrameSize(body []byte) int { return frameHeader + len(body) }
+
+// AppendFrame appends a whole frame.
+func AppendFrame(b []byte, shard cluster.ShardID, body []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(b, uint32(len(body))), uint32(shard)), body...)
+}
+
+// AreFrames reports whether b is nothing but whole frames.
+func AreFrames(b []byte) bool {
+	for len(b) >= frameHeader && uint64(binary.LittleEndian.Uint32(b)) <= uint64(len(b)-frameHeader) {
+		b = b[frameHeader+binary.LittleEndian.Uint32(b):]
+	}
+	return len(b) == 0
+}
+
+// Frames yields the shards and the bodies in b, of which AreFrames must be true.
+func Frames(b []byte) iter.Seq2[cluster.ShardID, []byte] {
+	return func(yield func(cluster.ShardID, []byte) bool) {
+		for c := (chunks{unread: b}); len(c.unread) > 0 && yield(c.cut(frameHeader+int(binary.LittleEndian.Uint32(c.unread)))); {
+		}
+	}
+}
 
 // setFrameSize is given the size with the header.
 func setFrameSize(frame []byte, size int) {

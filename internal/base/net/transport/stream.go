@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"net"
+	"net/http"
 	"os"
 	"sync"
 )
@@ -23,6 +24,8 @@ type stream struct {
 	early []byte
 	// place is nil unless the connection came through a port.
 	place *accepted
+	// granted is for Granted.
+	granted http.Header
 
 	writing sync.Mutex
 	// unsent is what the socket has not taken of a TryWrite's records. It stands for the first

@@ -2,10 +2,11 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net"
 	"net/http"
@@ -62,27 +63,49 @@ func upgrade(conn net.Conn, req *http.Request) (net.Conn, error) {
 		return nil, ResponseError(resp)
 	}
 	opened := newStream(conn, reader)
+	opened.granted = resp.Header
 	if s, ok := layer[*socket](conn); ok {
 		s.readFor(opened)
 	}
 	return opened, nil
 }
 
-// Accept takes over the connection of a request made by Dial. On an error it
-// has already answered the request.
+// Granted returns the header of the response that has opened a stream from Dial. Only the first call does, so that it need not be kept.
+func Granted(conn net.Conn) (header http.Header) {
+	if s, ok := conn.(*stream); ok {
+		header, s.granted = s.granted, nil
+	}
+	return header
+}
+
+// TLSState returns that of a stream, or nil if it has no TLS.
+func TLSState(conn net.Conn) *tls.ConnectionState {
+	if s, ok := conn.(*stream); ok {
+		if secured, ok := s.Conn.(*tls.Conn); ok {
+			return new(secured.ConnectionState())
+		}
+	}
+	return nil
+}
+
+// Accept takes over the connection of a request made by Dial, and sends the header
+// that has been set. On an error it has already answered the request.
 func Accept(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
 	if got := r.Header.Get("Upgrade"); got != protocol {
 		err := fmt.Errorf("the wire format %q is unknown; this process speaks %q", got, protocol)
 		http.Error(w, err.Error(), http.StatusUpgradeRequired)
 		return nil, err
 	}
+	response := bytes.NewBufferString("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n")
+	_ = w.Header().Write(response) // a buffer takes it all
+	response.WriteString("\r\n")
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return nil, err
 	}
 	tuneStream(conn)
-	_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
+	_, err = response.WriteTo(conn)
 	if err = errors.Join(err, conn.SetDeadline(time.Time{})); err != nil {
 		_ = conn.Close()
 		return nil, err

@@ -1,0 +1,301 @@
+package datagram
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"net"
+	"time"
+
+	"example.com/catena/internal/base/cpu/prefetch"
+	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
+)
+
+// Gate is the owner of a node's end.
+type Gate interface {
+	Owner
+	// Admits reports whether it takes more frames now. A parcel that it does not comes again on the stream.
+	Admits() bool
+	// Prefetch asks for what Admits and Receive need.
+	Prefetch()
+}
+
+// Served is the node's end of a session. Any goroutine may call its methods. A nil one takes no frames.
+//
+// It takes datagrams only from the IP address of its stream, which TCP's handshake has proved. To a port of that address it
+// sends one echo for each probe, of the same size, and all else only once the client has shown on the stream that it got an echo there.
+type Served struct {
+	end
+	gate Gate
+	out  *outlet
+	// proved is where answers go. remote and local are the stream's addresses.
+	proved        address
+	remote, local [16]byte
+	// answers says that they go by datagram, since the last calls have come so, after the last check. checked is the serial that followed that.
+	answers bool
+	// due says that the outlet has the session on its list. It then owes what is unsent, and what the next two say.
+	due, owesEcho, owesReport bool
+	// toldMoved says that controlMoved has been sent since the last proof.
+	toldMoved bool
+	checked   serial
+	relay     relayRecord
+
+	// rare has what calls and answers do not need.
+	rare *rare
+}
+
+type rare struct {
+	// candidate is the source of the last probe, and cookie is what its echo carries. direct says that no NAT has changed that address.
+	candidate address
+	cookie    []byte
+	direct    bool
+	// asked has the receipts of the last check.
+	asked receipts
+}
+
+// Start makes a session from Grant take datagrams. It comes before any other call but Close.
+func (s *Served) Start(conn net.Conn, gate Gate) {
+	if s == nil {
+		return
+	}
+	s.owner, s.gate, s.path, s.rare = gate, gate, fault.PathOf(conn), new(rare)
+	s.remote, s.local = addressFrom(addressOf(conn.RemoteAddr())).ip, addressFrom(addressOf(conn.LocalAddr())).ip
+	s.out.hub.sessions.set(s.id, s)
+}
+
+// Close follows the stream's end, once. The gate gets no frames afterwards. Receive must not call it.
+func (s *Served) Close() {
+	if s == nil {
+		return
+	}
+	s.close()
+	if s.out.hub.sessions.set(s.id, nil); s.proved != (address{}) {
+		s.out.hub.Counts.Proved.Add(-1)
+	}
+}
+
+// Prefetch asks for what Send needs.
+func (s *Served) Prefetch() {
+	if s != nil {
+		prefetch.Write(s)
+	}
+}
+
+// Send reports whether the session has taken a frame, which then leaves in this round. If not, the stream must take it.
+func (s *Served) Send(shard cluster.ShardID, body []byte) bool {
+	size := transport.FrameSize(body)
+	if s == nil || size > MaxFrames || !s.path.Sends() {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.answers || s.closed || !s.outbox.reopen(size) && !s.outbox.begin(size, unsent) {
+		return false
+	}
+	s.outbox.bytes = transport.AppendFrame(s.outbox.bytes, shard, body)
+	s.outbox.end()
+	s.scheduleLocked()
+	return true
+}
+
+// AnswerOnStream says that calls have come there. Their answers then carry TCP's acknowledgements, and share its packets.
+func (s *Served) AnswerOnStream() {
+	if s != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.answers = false
+	}
+}
+
+func (s *Served) scheduleLocked() {
+	if !s.due {
+		s.due = true
+		s.out.add(s)
+	}
+}
+
+func (s *Served) prepareToSeal() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sealer.prefetch()
+	prefetch.WriteSlice(s.outbox.bytes[s.outbox.last:])
+}
+
+// write adds what is due to the outlet's batch, and reports whether that had room for it all.
+func (s *Served) write(o *outlet) (done bool) {
+	var report []byte
+	s.mu.Lock()
+	if s.owesReport && !s.closed {
+		report = s.reportLocked()
+	}
+	done = s.closed || s.sealLocked(o)
+	s.due = !done
+	s.mu.Unlock()
+	if report != nil {
+		s.owner.SendControl(report)
+	}
+	return done
+}
+
+func (s *Served) sealLocked(o *outlet) (done bool) {
+	if s.owesEcho {
+		if o.isFull() {
+			return false
+		}
+		content := make([]byte, maxDatagram-recordOverhead)
+		content[0], s.owesEcho = kindEcho, false
+		copy(content[1:], s.rare.cookie)
+		o.seal(s, content, &s.rare.candidate, Ticket{})
+	}
+	for p := range s.outbox.all() {
+		if p.is(unsent) {
+			if o.isFull() {
+				return false
+			}
+			p.unset(unsent)
+			o.seal(s, p.content(s.got), &s.proved, Ticket{s, p.serial()})
+		}
+	}
+	return true
+}
+
+// reportLocked runs late in a round, when the datagrams that were sent before the check have been read.
+func (s *Served) reportLocked() []byte {
+	report, repaired, missed := s.got.append([]byte{controlReport}), 0, false
+	for p := range s.outbox.all() {
+		switch {
+		case s.rare.asked.has(p.serial()) || p.is(streamed):
+		case p.is(held):
+			p.set(wanted)
+		default:
+			missed = missed || p.is(relayed)
+			report, repaired = p.appendStreamed(report), repaired+1
+		}
+	}
+	if s.owesReport = false; missed {
+		s.relay.missed(time.Now())
+	}
+	s.out.hub.Counts.Repaired.Add(uint64(repaired))
+	return report
+}
+
+// Control takes the body of a frame for ControlShard.
+func (s *Served) Control(body []byte) {
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	err := errMalformed
+	switch counts := &s.out.hub.Counts; {
+	case s.closed:
+		return
+	case len(body) == 1+receiptsSize+4 && body[0] == controlCheck:
+		counts.Checks.Add(1)
+		err = s.takeCheck(receiptsIn(body[1:]), serial(binary.LittleEndian.Uint32(body[1+receiptsSize:])))
+	case len(body) > 0 && body[0] == controlRepair:
+		var fresh int
+		fresh, err = s.takeStreamed(body[1:])
+		counts.Repaired.Add(uint64(fresh))
+	case len(body) == 1+cookieSize && body[0] == controlProof:
+		s.takeProof(body[1:])
+		err = nil
+	}
+	if err != nil {
+		s.owner.Fail(err)
+	}
+}
+
+func (s *Served) takeCheck(client receipts, next serial) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.answers, s.checked, s.owesReport, s.rare.asked = false, next, true, client
+	s.scheduleLocked()
+	byRelay, err := s.acknowledgeLocked(client.next)
+	s.relay.arrived(byRelay)
+	return err
+}
+
+// takeProof ignores the cookie of an earlier address. The client then hears that it has moved.
+func (s *Served) takeProof(cookie []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.rare
+	if s.toldMoved = false; subtle.ConstantTimeCompare(cookie, r.cookie) == 0 {
+		r.cookie = nil
+		return
+	}
+	if s.proved == (address{}) {
+		s.out.hub.Counts.Proved.Add(1)
+	}
+	s.proved, s.relay.possible = r.candidate, r.direct && s.out.hub.mayRelayTo(&r.candidate)
+}
+
+func (s *Served) prepareToTake() {
+	if s.reading.TryLock() {
+		s.opener.prefetch()
+		s.reading.Unlock()
+	}
+	s.gate.Prefetch()
+}
+
+// take reports whether a record has passed.
+func (s *Served) take(record []byte, from address, now time.Time) bool {
+	if from.ip != s.remote || !s.gate.Admits() {
+		return false
+	}
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	var err error
+	switch content := s.open(record); {
+	case content == nil:
+		return false
+	case content[0] == kindParcel:
+		err = s.takeParcel(content, from, now)
+	case content[0] == kindProbe && len(record) == maxDatagram:
+		s.takeProbe(idOf(content[1:]), addressIn(content[1+idSize:]), from)
+	default:
+		err = errMalformed
+	}
+	if err != nil {
+		s.owner.Fail(err)
+	}
+	return err == nil
+}
+
+func (s *Served) takeParcel(content []byte, from address, now time.Time) error {
+	number, acknowledged, frames := parcelIn(content)
+	s.mu.Lock()
+	isNew, err := s.noteLocked(number, frames)
+	if !isNew {
+		s.mu.Unlock()
+		return err
+	}
+	byRelay, err := s.acknowledgeLocked(acknowledged)
+	s.relay.arrived(byRelay)
+	if !number.before(s.checked) {
+		s.answers, s.checked = from == s.proved, number
+	}
+	// The proof of a candidate may be on its way.
+	moved := from != s.proved && !s.toldMoved && (from != s.rare.candidate || s.rare.cookie == nil)
+	s.toldMoved = s.toldMoved || moved
+	s.mu.Unlock()
+	if moved {
+		s.owner.SendControl([]byte{controlMoved})
+	}
+	if err == nil {
+		s.owner.Receive(frames, now)
+	}
+	return err
+}
+
+func (s *Served) takeProbe(id uint64, own, from address) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.rare
+	if from != r.candidate || r.cookie == nil {
+		r.candidate, r.cookie = from, randomBytes(cookieSize)
+	}
+	if s.sealer.to, r.direct = id, own == from; s.path.Sends() {
+		s.owesEcho = true
+		s.scheduleLocked()
+	}
+}

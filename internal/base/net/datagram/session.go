@@ -1,0 +1,264 @@
+package datagram
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"example.com/catena/internal/base/cpu/prefetch"
+)
+
+const (
+	// A probe that has no echo is sent again after firstProbeWait, and then at twice the distance each time.
+	firstProbeWait = 100 * time.Millisecond
+	// A path that loses too much rests for firstRest, and twice as long each time, until it has carried soundAfter answers.
+	firstRest   = time.Second
+	longestRest = time.Minute
+	soundAfter  = 1000
+	// Each check that shows a loss adds lossWeight to the trouble, and each answer takes one off. So three losses in
+	// a row are too much, and in the long run one call in ten. A socket that overflows in a stall is only one.
+	lossWeight  = 10
+	mostTrouble = 25
+)
+
+// Session is the client's end. Any goroutine may call its methods. A nil one takes no frames.
+type Session struct {
+	end
+	port *port
+	node address
+	// usable says that the path has carried a probe and its echo, and has not failed since.
+	usable bool
+	// unchecked says that a parcel has been sent since the last check, and checking that the report has yet to come.
+	unchecked, checking bool
+	// putOff says that the last call of Check has left it to the next.
+	putOff bool
+	// trouble weighs the recent losses, and answers counts those that have come since the last rest.
+	trouble, answers int
+
+	// own is the address that the client believes it has.
+	own             address
+	prober          *time.Timer
+	probeWait, rest time.Duration
+}
+
+var idleRecords = sync.Pool{New: func() any { return new([maxDatagram]byte) }}
+
+// Send reports whether the session has taken the frames. If not, the stream must. It never blocks.
+func (s *Session) Send(frames []byte) bool {
+	if s == nil || len(frames) > MaxFrames || !s.path.Sends() {
+		return false
+	}
+	prefetch.Write(s)
+	s.mu.Lock()
+	s.sealer.prefetch()
+	if !s.usable || s.checking || s.closed {
+		s.mu.Unlock()
+		return false
+	}
+	if !s.outbox.begin(len(frames), 0) {
+		// The answers have taken the stream, or one was lost whose call has ended.
+		check := s.checkLocked()
+		s.mu.Unlock()
+		s.owner.SendControl(check)
+		return false
+	}
+	s.outbox.bytes = append(s.outbox.bytes, frames...)
+	room := idleRecords.Get().(*[maxDatagram]byte)
+	defer idleRecords.Put(room)
+	p := s.outbox.end()
+	number, record := p.serial(), s.sealer.seal(room[:0], p.content(s.got))
+	s.unchecked = true
+	s.mu.Unlock()
+	if !s.port.udp.sendTo(record, &s.node) {
+		s.repair(number, s.troubleLocked)
+	}
+	return true
+}
+
+// Check has what was lost in either direction sent again on the stream. The node then answers there until
+// the next Send, so a slow call needs one check. Call it again and again while a call is late: mostly it does nothing.
+func (s *Session) Check() {
+	if s == nil {
+		return
+	}
+	var check []byte
+	s.mu.Lock()
+	if s.unchecked && !s.checking && !s.closed {
+		// An answer that lies unread shows that this process is late.
+		if s.putOff = !s.putOff && s.port.udp.hasUnread(); !s.putOff {
+			check = s.checkLocked()
+		}
+	}
+	s.mu.Unlock()
+	if check != nil {
+		s.owner.SendControl(check)
+	}
+}
+
+// Checking reports whether a check waits for the node's answer on the stream.
+func (s *Session) Checking() bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.checking
+}
+
+// HasUnread reports whether datagrams have come for the session's Socket, and only wait for its reader.
+func (s *Session) HasUnread() bool { return s != nil && s.port.udp.hasUnread() }
+
+func (s *Session) checkLocked() []byte {
+	s.unchecked, s.checking = false, true
+	return binary.LittleEndian.AppendUint32(s.got.append([]byte{controlCheck}), uint32(s.outbox.next))
+}
+
+// Control takes the body of a frame for ControlShard.
+func (s *Session) Control(body []byte) {
+	if s == nil {
+		return
+	}
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	if s.closed {
+		return
+	}
+	err := errMalformed
+	switch {
+	case len(body) > receiptsSize && body[0] == controlReport:
+		err = s.takeReport(receiptsIn(body[1:]), body[1+receiptsSize:])
+	case len(body) > 0 && body[0] == controlRepair:
+		_, err = s.takeStreamed(body[1:])
+	case len(body) == 1 && body[0] == controlMoved:
+		s.mu.Lock()
+		s.stopLocked(0)
+		s.mu.Unlock()
+		err = nil
+	}
+	if err != nil {
+		s.owner.Fail(err)
+	}
+}
+
+func (s *Session) takeReport(node receipts, parcels []byte) error {
+	lostAnswers, err := s.takeStreamed(parcels)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	_, err = s.acknowledgeLocked(node.next)
+	repair := []byte{controlRepair}
+	for p := range s.outbox.all() {
+		if !node.has(p.serial()) && !p.is(streamed) {
+			repair = p.appendStreamed(repair)
+		}
+	}
+	if s.checking = false; lostAnswers > 0 || len(repair) > 1 {
+		s.troubleLocked()
+	}
+	s.mu.Unlock()
+	if len(repair) > 1 {
+		s.owner.SendControl(repair)
+	}
+	return err
+}
+
+func (s *Session) troubleLocked() {
+	if s.trouble += lossWeight; s.trouble <= mostTrouble || !s.usable {
+		return
+	}
+	if s.answers >= soundAfter {
+		s.rest = 0
+	}
+	s.rest = min(max(2*s.rest, firstRest), longestRest)
+	s.stopLocked(s.rest - rand.N(s.rest/2))
+}
+
+// stopLocked leaves all frames to the stream, and probes after the wait.
+func (s *Session) stopLocked(wait time.Duration) {
+	if s.usable {
+		s.usable, s.trouble, s.answers, s.probeWait = false, 0, 0, 0
+		s.prober.Reset(wait)
+	}
+}
+
+func (s *Session) start() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.prober = time.AfterFunc(0, s.probe)
+}
+
+// probe fills a datagram, so that a path for small ones only is never used.
+func (s *Session) probe() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed || s.usable {
+		return
+	}
+	content := make([]byte, maxDatagram-recordOverhead)
+	s.own.append(binary.BigEndian.AppendUint64(append(content[:0], kindProbe), s.id))
+	if s.path.Sends() {
+		s.port.udp.sendTo(s.sealer.seal(nil, content), &s.node)
+	}
+	s.probeWait = min(max(2*s.probeWait, firstProbeWait), longestRest)
+	s.prober.Reset(s.probeWait)
+}
+
+// take does not ask where a record comes from, since another node may have relayed it.
+func (s *Session) take(record []byte, now time.Time) {
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	s.opener.prefetch()
+	var err error
+	switch content := s.open(record); {
+	case content == nil:
+	case content[0] == kindParcel:
+		err = s.takeParcel(content, now)
+	case content[0] == kindEcho && len(record) == maxDatagram:
+		s.takeEcho(content[1:][:cookieSize])
+	default:
+		err = errMalformed
+	}
+	if err != nil {
+		s.owner.Fail(err)
+	}
+}
+
+func (s *Session) takeParcel(content []byte, now time.Time) error {
+	number, acknowledged, frames := parcelIn(content)
+	s.mu.Lock()
+	isNew, err := s.noteLocked(number, frames)
+	if err == nil {
+		_, err = s.acknowledgeLocked(acknowledged)
+	}
+	s.trouble, s.answers = max(s.trouble-1, 0), min(s.answers+1, soundAfter)
+	s.mu.Unlock()
+	if isNew && err == nil {
+		s.owner.Receive(frames, now)
+	}
+	return err
+}
+
+func (s *Session) takeEcho(cookie []byte) {
+	s.mu.Lock()
+	// One that comes late must not end a rest.
+	awaited := !s.usable && s.probeWait > 0
+	if awaited {
+		s.usable = true
+		s.prober.Stop()
+	}
+	s.mu.Unlock()
+	if awaited {
+		s.owner.SendControl(append([]byte{controlProof}, cookie...))
+	}
+}
+
+// Close follows the stream's end, once. The owner gets no frames afterwards. Receive must not call it.
+func (s *Session) Close() {
+	if s != nil {
+		s.close()
+		s.prober.Stop()
+		s.port.sessions.set(s.id, nil)
+	}
+}

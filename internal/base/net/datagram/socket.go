@@ -1,0 +1,167 @@
+package datagram
+
+import (
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/catena/internal/base/cpu/prefetch"
+	"example.com/catena/internal/base/cpu/rounds"
+	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/net/transport"
+)
+
+const (
+	// batchSize is the most datagrams of one system call: about 100 µs of work.
+	batchSize = 32
+	// clientRoom is asked of the kernel for the answers that wait for a client.
+	clientRoom = 2 << 20
+)
+
+// Socket is a client's end of all its sessions. It has a port for each family of addresses that it has needed.
+type Socket struct {
+	sessions table[Session]
+
+	mu     sync.Mutex
+	ports  [2]*port
+	closed bool
+}
+
+// NewSocket opens nothing yet.
+func NewSocket() *Socket {
+	s := new(Socket)
+	s.sessions.init()
+	return s
+}
+
+// Close follows that of the sessions.
+func (s *Socket) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, p := range s.ports {
+		if s.ports[i] = nil; p != nil {
+			p.stop()
+			p.udp.close()
+		}
+	}
+	s.closed = true
+}
+
+// Join returns the session of a stream from a Dial with an Offer, or nil if it can have none. The owner may be called from now on.
+func (s *Socket) Join(conn net.Conn, owner Owner) *Session {
+	grant, node := grantIn(transport.Granted(conn)), addressOf(conn.RemoteAddr())
+	if len(grant) < idSize || !node.IsValid() {
+		return nil
+	}
+	secret := grant[idSize:]
+	if state := transport.TLSState(conn); state != nil {
+		secret, _ = exportSecret(state, grant[:idSize]) // there is none after a failure
+	}
+	if len(secret) != secretSize {
+		return nil
+	}
+	p := s.portFor(node.Addr(), conn)
+	if p == nil {
+		return nil
+	}
+	id, ok := s.sessions.reserve()
+	if !ok {
+		return nil
+	}
+	session := &Session{
+		end:  end{id: id, owner: owner, path: fault.PathOf(conn), opener: newOpener(secret, fromNode), sealer: newSealer(secret, fromClient)},
+		port: p, node: addressFrom(node), own: addressFrom(netip.AddrPortFrom(addressOf(conn.LocalAddr()).Addr(), p.udp.port)),
+	}
+	session.sealer.to = idOf(grant)
+	s.sessions.set(id, session)
+	session.start()
+	return session
+}
+
+// port is one of a Socket's. A pool's job reads it, or else a goroutine.
+type port struct {
+	job      rounds.Job
+	udp      *udp
+	sessions *table[Session]
+	stop     func()
+}
+
+// portFor returns nil if the system gives none.
+func (s *Socket) portFor(node netip.Addr, stream net.Conn) *port {
+	family, anywhere := 0, netip.IPv4Unspecified()
+	if !node.Is4() {
+		family, anywhere = 1, netip.IPv6Unspecified()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed || s.ports[family] != nil {
+		return s.ports[family]
+	}
+	u, err := openUDP(netip.AddrPortFrom(anywhere, 0), s.sessions.mark, clientRoom, false)
+	if err != nil {
+		return nil
+	}
+	p := &port{udp: u, sessions: &s.sessions}
+	if p.listen(stream) != nil {
+		u.close()
+		return nil
+	}
+	s.ports[family] = p
+	return p
+}
+
+// listen has the port read as a further stream of the process would be.
+func (p *port) listen(stream net.Conn) (err error) {
+	var unwatch func()
+	pool, leave := transport.SharedPool(stream)
+	if pool != nil {
+		p.job.Assign(pool, rounds.ToRead, p, prefetch.Set{}.With(p, "udp", "sessions"))
+		unwatch, err = pool.WatchArrivals(p.udp.fd, p.job.Wake)
+	} else {
+		unwatch, err = p.udp.follow(func() {
+			for p.read(time.Now()) == batchSize {
+			}
+		})
+	}
+	if err != nil {
+		leave()
+		return err
+	}
+	p.stop = func() {
+		unwatch()
+		p.job.Stop()
+		leave()
+	}
+	return nil
+}
+
+// Move implements rounds.Mover.
+func (p *port) Move(now time.Time) (bytes int) {
+	n := p.read(now)
+	if n == batchSize {
+		p.job.Wake()
+	}
+	return n * maxDatagram
+}
+
+// A process may have hundreds of clients, and they share a few batches that stay in the caches.
+var idleBatches = sync.Pool{New: func() any { return new(batch) }}
+
+func (p *port) read(now time.Time) int {
+	b := idleBatches.Get().(*batch)
+	defer idleBatches.Put(b)
+	var sessions [batchSize]*Session
+	n := b.receive(p.udp)
+	for i := range n {
+		if sessions[i] = p.sessions.find(idOf(b.datagram(i))); sessions[i] != nil {
+			prefetch.Write(sessions[i])
+		}
+	}
+	for i, s := range sessions[:n] {
+		if s != nil && s.id == idOf(b.datagram(i)) {
+			s.take(b.datagram(i), now)
+		}
+	}
+	return n
+}

@@ -1,0 +1,32 @@
+//go:build !linux
+
+package datagram
+
+import (
+	"errors"
+	"net/netip"
+)
+
+// No socket opens here, so there are no sessions, and all frames take the streams.
+const supported = false
+
+type udp struct {
+	fd, room int
+	port     uint16
+}
+
+func openUDP(netip.AddrPort, uint32, int, bool) (*udp, error) { return nil, errors.ErrUnsupported }
+
+func (*udp) close()                        {}
+func (*udp) hasUnread() bool               { return false }
+func (*udp) follow(func()) (func(), error) { return nil, errors.ErrUnsupported }
+func (*udp) sendTo([]byte, *address) bool  { return false }
+
+type batch struct{ count int }
+
+func (*batch) receive(*udp) int                      { return 0 }
+func (*batch) datagram(int) []byte                   { return nil }
+func (*batch) sender(int) address                    { return address{} }
+func (*batch) next() []byte                          { return nil }
+func (*batch) add(*udp, []byte, *address, *[16]byte) {}
+func (*batch) send(*udp, func(int))                  {}
