@@ -9,6 +9,7 @@ import (
 	"net/http/httptrace"
 	"time"
 
+	"example.com/catena/internal/base/net/datagram"
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/wire"
 )
@@ -49,7 +50,11 @@ func (n *link) dial() (net.Conn, error) {
 	// A node that has fallen silent on an earlier connection is more likely frozen than crowded.
 	ctx, cancel := attempt(n.life, func() { n.inLine.CompareAndSwap(false, n.heardAt.Load() == 0) })
 	defer cancel()
-	conn, err := n.owner.options.Network.Dial(ctx, n.address, wire.ClientPath, n.header())
+	header := n.header()
+	if n.offersDatagrams() {
+		datagram.Offer(header)
+	}
+	conn, err := n.owner.options.Network.Dial(ctx, n.address, wire.ClientPath, header)
 	if n.inLine.Store(isFull(err)); err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("connect to %s: %w", n.address, context.Cause(ctx))
 	}

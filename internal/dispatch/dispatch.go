@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/datagram"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
 )
@@ -83,6 +84,7 @@ type Dispatcher struct {
 	poller  poller
 	standby standby
 	bulk    bulk
+	socket  *datagram.Socket
 
 	// routes is nil until the first map arrives. Calls wait in unrouted until then.
 	routes   atomic.Pointer[routes]
@@ -98,7 +100,7 @@ type Dispatcher struct {
 
 // New does not touch the network. The first call does.
 func New(options Options) *Dispatcher {
-	d := &Dispatcher{started: time.Now(), options: options, links: map[endpoint]*link{}}
+	d := &Dispatcher{started: time.Now(), options: options, socket: datagram.NewSocket(), links: map[endpoint]*link{}}
 	d.clock, _ = options.Network.(Clocked)
 	d.life, d.end = context.WithCancelCause(context.Background())
 	d.unrouted = &lane{owner: d, flow: newFlow(allRoom / 4)}
@@ -117,6 +119,7 @@ func (d *Dispatcher) Close() {
 		d.stop(ErrClosed)
 		d.watcher.stop()
 		d.running.Wait()
+		d.socket.Close()
 		d.poller.http.CloseIdleConnections()
 	})
 }

@@ -43,6 +43,8 @@ type lane struct {
 	misrouted bool
 	// dueAt is when it next needs a tick. Earlier ones, which are for other lanes, leave its calls alone.
 	dueAt instant
+	// checkAt is when to look for late attempts, while any are in flight.
+	checkAt instant
 
 	scheduled bool // the link will pull
 	watched   bool // the watcher will tick
@@ -223,11 +225,15 @@ func (l *lane) due(now instant) instant {
 	if heldBack || l.misrouted || len(l.shed) > 0 {
 		return now
 	}
-	// From then on, a tick is of use only with a poll.
-	if at := l.worriesAt(); at > now {
-		return at
+	at := l.worriesAt()
+	if at <= now {
+		// From then on, a tick is of use only with a poll.
+		at = now + urgentPeriod - tickPeriod
 	}
-	return now + urgentPeriod - tickPeriod
+	if l.sent.Len() > 0 {
+		at = min(at, l.checkAt)
+	}
+	return at
 }
 
 // pull appends a frame of waiting calls to b, and counts them as sent.
@@ -267,6 +273,9 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 	if len(b) > start {
 		transport.EndFrame(b[start:])
 		by.unanswered.Add(int64(l.sent.Len() - sentBefore))
+		if sentBefore == 0 {
+			l.checkAt = by.checksAt(now)
+		}
 	}
 	l.schedule(now)
 	return b
@@ -467,6 +476,7 @@ type laneReport struct {
 	quiet    time.Duration
 	worried  bool
 	inFlight bool
+	late     bool
 	calls    int
 	overdue  []*Call
 	// due is when the lane next needs a tick.
@@ -488,6 +498,7 @@ func (l *lane) tick(now instant, thorough bool) laneReport {
 	report.link, report.quiet, report.inFlight = l.link, now-l.quietSince, l.sent.Len() > 0
 	report.worried = report.worried || now >= l.worriesAt()
 	l.noteTravel(now)
+	report.late = l.isLate(now)
 	report.due = l.sweep(now, thorough || report.calls <= fewToSweep)
 	report.overdue, l.shed = l.shed, nil
 	for _, k := range report.overdue {

@@ -56,13 +56,16 @@ type link struct {
 	writer   writer
 	progress progress
 	delay    delay
+	usual    usualTime
+	// datagrams is nil unless the connection has a session.
+	datagrams atomic.Pointer[datagrams]
 	// unanswered counts the calls in flight, and roundTrip is about how long one takes.
 	unanswered, roundTrip atomic.Int64
 	// gathered counts the calls that have come since the last write, up to wire.EnoughCalls.
 	gathered atomic.Int64
 	// hurried says that the next write must not wait for the slack.
 	hurried atomic.Bool
-	// question is a frame of the poller's for the next write.
+	// question is the body of a frame of the poller's, for the next write.
 	question atomic.Pointer[[]byte]
 	// inLine says that the link has reached its node, and waits to be let in.
 	inLine atomic.Bool
@@ -157,7 +160,7 @@ func (n *link) session(keepsFailing bool) error {
 	}
 	n.lastError.Store(nil)
 	n.progress.restart()
-	n.heard()
+	n.heard(n.owner.now())
 	ctx, fail := context.WithCancelCause(n.life)
 	n.setConn(conn, fail)
 	defer n.setConn(nil, nil)
@@ -172,8 +175,10 @@ func (n *link) session(keepsFailing bool) error {
 	}
 	pool, leave := transport.SharedPool(conn)
 	defer leave()
-	answers := newReader(n, asked, fail)
+	answers := new(reader)
+	answers.start(n, asked, fail)
 	defer answers.end()
+	defer n.joinDatagrams(conn, asked, fail).end()
 	inlet := transport.NewInlet(pool, conn, answers)
 	var helpers sync.WaitGroup
 	helpers.Go(func() { fail(inlet.Run(ctx)) })
@@ -191,8 +196,8 @@ func (n *link) setConn(conn net.Conn, hangUp func(error)) {
 	n.conn, n.hangUp = conn, hangUp
 }
 
-func (n *link) heard() {
-	n.heardAt.Store(int64(n.owner.now()))
+func (n *link) heard(now instant) {
+	n.heardAt.Store(int64(now))
 	n.unheard.Store(false)
 }
 
@@ -211,7 +216,7 @@ func (n *link) dropIfSilent(inFlight bool, now instant) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	// Bytes that lie unread show that this process is late. A handshake would make it later.
-	if n.conn != nil && !transport.HasUnread(n.conn) {
+	if n.conn != nil && !transport.HasUnread(n.conn) && !n.datagrams.Load().hasUnread() {
 		n.hangUp(errSilent)
 	}
 }

@@ -6,9 +6,7 @@ import (
 	"encoding/binary"
 	"sync/atomic"
 
-	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/cluster"
-	"example.com/catena/internal/base/protocol/wire"
 )
 
 // informant is an open connection of small writes, on which the poller can ask for the map. That costs a node
@@ -34,13 +32,12 @@ func (p *poller) informantAt(address string) *informant {
 
 // ask returns the reply that goes with wire.MapTag. That to an earlier question serves as well, since it leaves no change out.
 func (i *informant) ask(ctx context.Context, since cluster.MapVersion) ([]byte, error) {
-	frame := binary.AppendUvarint(transport.BeginFrame(nil, wire.MapShard), uint64(since))
-	transport.EndFrame(frame)
+	question := binary.AppendUvarint(nil, uint64(since))
 	select {
 	case <-i.answers:
 	default:
 	}
-	i.link.question.Store(&frame)
+	i.link.question.Store(&question)
 	i.link.hurry()
 	i.link.send()
 	select {

@@ -9,6 +9,7 @@ import (
 
 	"example.com/catena/internal/base/memory/buffer"
 	"example.com/catena/internal/base/memory/ledger"
+	"example.com/catena/internal/base/net/datagram"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
 )
@@ -18,11 +19,13 @@ const finishTogether = 64
 
 var errMalformed = errors.New("the node sent a malformed frame")
 
-// reader is the receiving half of a link, for one session. It is a transport.Gate.
+// reader takes the answers that come by one connection's stream, or in its datagrams. It is a transport.Gate.
 type reader struct {
 	link  *link
 	asked *informant
 	fail  func(error)
+	// now is when the present bytes came.
+	now instant
 	// broken says that a frame was malformed, and so no later one counts.
 	broken bool
 	// lease, if set, holds the large frame that is being read.
@@ -36,13 +39,12 @@ type reader struct {
 	firstDone [2]*Call
 }
 
-func newReader(n *link, asked *informant, fail func(error)) *reader {
-	r := &reader{link: n, asked: asked, fail: fail}
+func (r *reader) start(n *link, asked *informant, fail func(error)) {
+	r.link, r.asked, r.fail = n, asked, fail
 	r.run, r.done = r.firstRun[:0], r.firstDone[:0]
 	if metered, ok := n.owner.options.Network.(Metered); ok {
 		r.lease = new(metered.Account().Lease())
 	}
-	return r
 }
 
 // end follows the last frame.
@@ -52,7 +54,10 @@ func (r *reader) end() {
 }
 
 // Heard notes each arrival of bytes, since one large frame may take long. A round's time could be before a call was sent.
-func (r *reader) Heard(time.Time) { r.link.heard() }
+func (r *reader) Heard(time.Time) {
+	r.now = r.link.owner.now()
+	r.link.heard(r.now)
+}
 
 func (r *reader) Took(int) {}
 
@@ -67,7 +72,7 @@ func (r *reader) Admit(size int, _ []byte) (wait func(context.Context) error) {
 	return func(ctx context.Context) error {
 		n.deaf.Store(true)
 		defer n.deaf.Store(false)
-		defer n.heard()
+		defer r.Heard(time.Time{})
 		return r.lease.Await(ctx, size)
 	}
 }
@@ -77,11 +82,16 @@ func (r *reader) Frame(shard cluster.ShardID, body []byte, in *buffer.Buffer) {
 	switch {
 	case r.broken:
 	case len(body) == 0:
-		r.link.progress.heardSignOfLife(wire.Intake(shard), instant(r.link.heardAt.Load()))
-	case len(body) < wire.Large:
-		if r.hand(bytes.Clone(body)); len(r.done) >= finishTogether {
+		r.link.progress.heardSignOfLife(wire.Intake(shard), r.now)
+	case shard == datagram.ControlShard:
+		if g := r.link.datagrams.Load(); g != nil {
+			// The session may wait for its own reader.
 			r.Delivered()
+			r.link.progress.readingSince.Store(0)
+			g.session.Control(body)
 		}
+	case len(body) < wire.Large:
+		r.small(body)
 	default:
 		r.link.progress.readingSince.Store(0)
 		in.Retain()
@@ -92,10 +102,17 @@ func (r *reader) Frame(shard cluster.ShardID, body []byte, in *buffer.Buffer) {
 	}
 }
 
+// small takes a frame of answers that is only lent.
+func (r *reader) small(body []byte) {
+	if r.hand(bytes.Clone(body)); len(r.done) >= finishTogether {
+		r.Delivered()
+	}
+}
+
 // hand gives answers to their lanes, taking a lane's lock once for each run of its answers.
 func (r *reader) hand(body []byte) {
 	owner := r.link.owner
-	now, routes := instant(r.link.heardAt.Load()), owner.routes.Load()
+	now, routes := r.now, owner.routes.Load()
 	var current *lane
 	d := wire.NewDecoder(body)
 	for d.More() {
@@ -135,9 +152,8 @@ func (r *reader) endRun(l *lane, now instant) {
 func (r *reader) Delivered() {
 	n := r.link
 	if len(r.done) > 0 {
-		now := instant(n.heardAt.Load())
-		n.timed(now - r.done[0].sentAt)
-		n.delay.note(r.done, now)
+		n.timed(r.now - r.done[0].sentAt)
+		n.delay.note(r.done, r.now)
 		n.owner.bulk.note(r.done)
 	}
 	for group := range slices.Chunk(r.done, finishTogether) {

@@ -31,10 +31,10 @@ const (
 	leastPatience = 4 * slacksPerPause * wire.MostSlack
 )
 
-// delay is how much longer a link's quickest calls take than they once did. Only the link's reader changes it.
+// delay is how much longer a link's quickest calls take than they once did. An update that is lost in a race does no harm.
 type delay struct {
 	atomic.Int64
-	quickestRead, quickestWrite time.Duration
+	quickestRead, quickestWrite atomic.Int64
 }
 
 // note takes calls that have their answers. One that was quick shows that no queue stands.
@@ -45,10 +45,12 @@ func (d *delay) note(done []*Call, now instant) {
 		if k.Kind == wire.KindRead {
 			quickest = &d.quickestRead
 		}
-		if *quickest == 0 || took < *quickest {
-			*quickest = took
+		best := time.Duration(quickest.Load())
+		if best == 0 || took < best {
+			best = took
+			quickest.Store(int64(took))
 		}
-		least = min(least, took-*quickest)
+		least = min(least, took-best)
 	}
 	was := time.Duration(d.Load())
 	d.Store(int64(min(least, was+(least-was)/4)))
@@ -81,10 +83,7 @@ func (n *link) tellSlack() {
 		transport.SetPatient(w.conn, slack > 0)
 	}
 	w.slack.Store(int64(slack))
-	start := len(w.buffer)
-	w.buffer = binary.AppendUvarint(transport.BeginFrame(w.buffer, wire.SlackShard), uint64(slack.Milliseconds()))
-	transport.EndFrame(w.buffer[start:])
-	n.progress.sent.Add(1)
+	n.addFrame(wire.SlackShard, binary.AppendUvarint(nil, uint64(slack.Milliseconds())))
 }
 
 // longPause is what the slack adds to the present pause.

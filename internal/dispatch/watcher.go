@@ -128,6 +128,9 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 		if report.worried {
 			trouble.add(report.link, report.quiet)
 		}
+		if report.late {
+			report.link.check()
+		}
 		if report.link != nil {
 			report.link.dropIfSilent(report.inFlight, now)
 			slack, visited = slack+report.link.toldSlack(), visited+1

@@ -9,6 +9,7 @@ import (
 
 	"example.com/catena/internal/base/cpu/prefetch"
 	"example.com/catena/internal/base/net/transport"
+	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
 )
 
@@ -44,8 +45,9 @@ const (
 // maxDirect is the most that a caller writes itself.
 const maxDirect = 4 << 10
 
-// timed notes how long an attempt took, as far as that can lengthen a pause. Only the link's reader calls it.
+// timed notes how long an attempt took. An update that is lost in a race does no harm.
 func (n *link) timed(took time.Duration) {
+	n.usual.note(took)
 	was := time.Duration(n.roundTrip.Load())
 	n.roundTrip.Store(int64(was + (min(took, pausesPerRoundTrip*longestPause)-was)/8))
 }
@@ -96,8 +98,10 @@ func (n *link) pauses() bool {
 // gather pulls calls from the lanes that are ready, up to about frameTarget,
 // and writes them if the connection takes them at once.
 func (n *link) gather() {
-	n.writer.layers.Read()
-	w, now := &n.writer, n.owner.now()
+	w, g, now, onStream := &n.writer, n.datagrams.Load(), n.owner.now(), n.progress.sent.Load()
+	if g == nil {
+		w.layers.Read()
+	}
 	if len(w.lanes) == 0 {
 		n.gathered.Store(0)
 		n.hurried.Store(false)
@@ -110,19 +114,34 @@ func (n *link) gather() {
 	for w.buffer = w.buffer[:0]; len(w.lanes) > 0 && len(w.buffer) < frameTarget; w.lanes = w.lanes[1:] {
 		w.buffer = w.lanes[0].pull(w.buffer, n, now)
 	}
+	calls := len(w.buffer)
 	if n.question.Load() != nil {
-		w.buffer = append(w.buffer, *n.question.Swap(nil)...)
-		n.progress.sent.Add(1)
+		n.addFrame(wire.MapShard, *n.question.Swap(nil))
 	}
-	if len(w.buffer) == 0 {
+	if n.addControls(g); len(w.buffer) == 0 {
 		return
 	}
 	n.tellSlack()
 	n.unheard.Store(true)
-	w.unsent, w.nextAt = w.buffer, now+time.Duration(n.roundTrip.Load())/pausesPerRoundTrip
-	if len(w.buffer) <= maxDirect {
+	w.nextAt = now + time.Duration(n.roundTrip.Load())/pausesPerRoundTrip
+	switch {
+	// With slack the answers take the stream, and its acknowledgements then need the calls' packets.
+	case g != nil && len(w.buffer) == calls && n.toldSlack() == 0 && g.session.Send(w.buffer):
+		n.progress.sent.Store(onStream)
+	case len(w.buffer) <= maxDirect:
 		w.unsent = w.buffer[transport.TryWrite(w.conn, w.buffer):]
+	default:
+		w.unsent = w.buffer
 	}
+}
+
+// addFrame adds one that has no calls to the write in the making.
+func (n *link) addFrame(shard cluster.ShardID, body []byte) {
+	w := &n.writer
+	start := len(w.buffer)
+	w.buffer = append(transport.BeginFrame(w.buffer, shard), body...)
+	transport.EndFrame(w.buffer[start:])
+	n.progress.sent.Add(1)
 }
 
 // write runs for one session, and sends whatever the lanes gathered since the last write.

@@ -1,0 +1,148 @@
+package dispatch
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/catena/internal/base/net/datagram"
+	"example.com/catena/internal/base/net/transport"
+)
+
+// A write that fits in a datagram takes one, which costs both ends about half of what a stream's packets do (journal/calls-in-datagrams.md).
+// A session delivers each frame once, or its stream ends. So a lane cannot tell which way an attempt went, and never
+// repeats one for a loss. It only says when an answer is late, and the session then asks the node what is missing.
+
+// datagrams is a link's session, for the life of one connection. It is a datagram.Owner.
+type datagrams struct {
+	session *datagram.Session
+	// answers is apart from the stream's reader, since the two run at the same time.
+	answers reader
+
+	mu sync.Mutex
+	// controls are the session's messages for the stream's next write. hasControls needs no mutex.
+	controls    [][]byte
+	hasControls atomic.Bool
+}
+
+// offersDatagrams is false for a client inside a node. Its calls are those of many callers, and so have company.
+func (n *link) offersDatagrams() bool {
+	_, inside := n.owner.options.Network.(Detouring)
+	return n.class == smallWrites && !inside
+}
+
+// joinDatagrams returns nil unless the node has taken the offer.
+func (n *link) joinDatagrams(conn net.Conn, asked *informant, fail func(error)) *datagrams {
+	if !n.offersDatagrams() {
+		return nil
+	}
+	g := new(datagrams)
+	g.answers.start(n, asked, fail)
+	if g.session = n.owner.socket.Join(conn, g); g.session == nil {
+		return nil
+	}
+	n.datagrams.Store(g)
+	return g
+}
+
+// end returns when the last answer has been handed on. g may be nil.
+func (g *datagrams) end() {
+	if g != nil {
+		g.answers.link.datagrams.Store(nil)
+		g.session.Close()
+	}
+}
+
+// Receive implements datagram.Owner.
+func (g *datagrams) Receive(frames []byte, now time.Time) {
+	r := &g.answers
+	// This cannot hide a dead stream: a call that is late there brings a check, and no datagram leaves before that has its report.
+	r.Heard(now)
+	for _, body := range transport.Frames(frames) {
+		r.small(body)
+	}
+	r.Delivered()
+}
+
+// hasUnread reports whether answers may wait for this process. g may be nil.
+func (g *datagrams) hasUnread() bool { return g != nil && g.session.HasUnread() }
+
+// Fail implements datagram.Owner.
+func (g *datagrams) Fail(err error) { g.answers.fail(err) }
+
+// SendControl implements datagram.Owner.
+func (g *datagrams) SendControl(body []byte) {
+	g.mu.Lock()
+	g.controls = append(g.controls, body)
+	g.hasControls.Store(true)
+	g.mu.Unlock()
+	n := g.answers.link
+	n.hurry()
+	n.wake.Raise()
+}
+
+// addControls adds the session's messages to the write in the making.
+func (n *link) addControls(g *datagrams) {
+	if g == nil || !g.hasControls.Load() {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, body := range g.controls {
+		n.addFrame(datagram.ControlShard, body)
+	}
+	g.controls = nil
+	g.hasControls.Store(false)
+}
+
+// longestCheckAfter bounds what a loss costs while all answers are slow.
+const longestCheckAfter = 500 * time.Millisecond
+
+// usualTime is how long a link's attempts have lately taken, as TCP estimates it. An update that is lost in a race does no harm.
+type usualTime struct{ mean, spread atomic.Int64 }
+
+// checkAfter is the age from which an attempt is late. It grows with the delays, so that an overload brings no checks.
+func (u *usualTime) checkAfter() time.Duration {
+	return min(max(time.Duration(u.mean.Load()+4*u.spread.Load()), datagram.CheckAfter), longestCheckAfter)
+}
+
+// note lets one slow answer little more than double checkAfter, since it may have waited for a lock or a failover.
+func (u *usualTime) note(took time.Duration) {
+	mean, spread := u.mean.Load(), u.spread.Load()
+	off := int64(min(took, 2*u.checkAfter())) - mean
+	u.mean.Store(mean + off/8)
+	u.spread.Store(spread + (max(off, -off)-spread)/4)
+}
+
+// checksAt returns when an attempt that begins now is late, or never if none can be lost.
+func (n *link) checksAt(now instant) instant {
+	if n.datagrams.Load() == nil {
+		return never
+	}
+	return now + n.usual.checkAfter()
+}
+
+// isLate reports whether the link should check for losses, and plans the next look. An attempt that
+// has been checked counts again, since its answer may yet come in a datagram.
+func (l *lane) isLate(now instant) bool {
+	if l.sent.Len() == 0 || now < l.checkAt {
+		return false
+	}
+	for _, oldest := range l.sent.all() {
+		l.checkAt = l.link.checksAt(oldest.sentAt)
+		break
+	}
+	if now < l.checkAt {
+		return false
+	}
+	l.checkAt = l.link.checksAt(now)
+	return true
+}
+
+// check has the session find out what is lost. That costs nothing if no datagram has left since the last time.
+func (n *link) check() {
+	if g := n.datagrams.Load(); g != nil {
+		g.session.Check()
+	}
+}
