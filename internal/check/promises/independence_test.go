@@ -21,6 +21,9 @@ func TestTheCheckerImportsOnlyThePublicInterfaces(t *testing.T) {
 		if name == "processes.go" || name == "run_test.go" {
 			allowed = []string{"/internal/check/testcluster", "/internal/cli/launch"}
 		}
+		if name == "packets.go" {
+			allowed = []string{"/internal/check/packets"}
+		}
 		file, err := parser.ParseFile(token.NewFileSet(), name, nil, parser.ImportsOnly)
 		if err != nil {
 			t.Fatal(err)

@@ -3,7 +3,7 @@
 //
 // Its invariants:
 //   - It uses only the public Go and TypeScript clients, JSON, gRPC with its batches and streams, the metrics and the catena command.
-//     Only processes.go imports more of the module, to start servers.
+//     Only processes.go and packets.go import more of the module, to start servers and relays.
 //   - Its faults stay within what Catena promises to survive, so every violation is a defect.
 //     Only the forced recoveries go beyond that, so they come first, and only the payments of losses.go go on through them.
 //   - It succeeds only if everything was checked and held. Otherwise it keeps its folder,
@@ -64,6 +64,7 @@ type Options struct {
 	Lull       time.Duration `help:"Make no calls for this long before each episode of faults, and for a second or so into it."`
 	Burst      int           `help:"Before the faults, demand that regular bursts of this many asynchronous calls are all applied. A burst must fit the queue of a new client: 7,000 do with 6 shards."`
 	Cuts       bool          `help:"Put proxies between its own cluster's processes, and cut links too. Needs Linux." default:"true" negatable:""`
+	Packets    float64       `help:"Beside the other faults, lose, double, delay, replay and damage this percentage each of the Go client's datagrams, and block them now and then. Not with --no-cuts." placeholder:"PERCENT"`
 	IDWindow   time.Duration `help:"The running cluster's --id-window." default:"1h" name:"id-window"`
 	TLS        bool          `help:"Run its own cluster with TLS, on a certificate for its partitions alone, beside a second game that strays into them. Not with --from." name:"tls"`
 	TypeScript string        `help:"Make some of the calls through the TypeScript client, which has been built in this folder. Not with --from." name:"typescript" type:"existingdir" placeholder:"DIR"`
@@ -87,6 +88,9 @@ func Run(ctx context.Context, o *Options) error {
 	}
 	if o.Payers > 0 && (o.Binary == "" || !o.forcesApart()) {
 		return errors.New("--payers needs --binary and the forced recoveries, and so no --disk or --from")
+	}
+	if o.Packets < 0 || o.Packets > 100 || o.Packets > 0 && (o.Binary == "" || !o.Cuts) {
+		return errors.New("--packets takes 0 to 100, and needs --binary and no --no-cuts")
 	}
 	if o.AllPairs && o.Owners == 0 {
 		return errors.New("--all-pairs needs --owners above 0")
@@ -202,7 +206,9 @@ func withOwn(ctx context.Context, o *Options, h *history, c *cluster, random *ra
 	}
 	defer l.close()
 	n := newNemesis(ctx, c, l, random)
-	return steps(n.restart(1, c.everyone()...), n.healed, func() error { return use(n) })
+	return n.withDatagrams(func() error {
+		return steps(n.restart(1, c.everyone()...), n.healed, func() error { return use(n) })
+	})
 }
 
 func recordOwn(n *nemesis) error {

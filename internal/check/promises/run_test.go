@@ -19,6 +19,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	runOwn(t, &Options{Seed: 1, Duration: 20 * time.Second, Workers: 24, Pause: 30 * time.Millisecond, Archive: 16, Cuts: true, Spans: 8, Freezes: 100, Leases: 2, Feed: true, ThreeRacks: true})
 }
 
+func TestPromisesHoldWhileDatagramsAreMistreated(t *testing.T) {
+	runOwn(t, &Options{Seed: 10, Duration: 8 * time.Second, Workers: 12, Pause: 15 * time.Millisecond, Spans: 6, Feed: true, Crashes: true, Cuts: true, Packets: 1})
+}
+
 func TestPromisesHoldForLargeValues(t *testing.T) {
 	runOwn(t, &Options{Seed: 2, Duration: 10 * time.Second, Workers: 12, Pause: 30 * time.Millisecond, Large: 2, Burst: 100, Saves: 1, Crowds: 1, Hogs: 1, Forced: true, Feed: true})
 }
