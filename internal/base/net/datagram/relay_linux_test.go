@@ -1,0 +1,101 @@
+package datagram
+
+import "testing"
+
+// entrusting returns a client whose calls a head leaves unanswered, and another node.
+func entrusting(t *testing.T) (c *client, head, tail *node) {
+	head = plainNode(t)
+	head.take = func(served, []byte) {}
+	c = head.connect(t, head.address)
+	c.awaitProof(t)
+	return c, head, plainNode(t)
+}
+
+func (c *client) callAndEntrust(t *testing.T) ([]byte, Ticket) {
+	number := c.next
+	c.send(8)
+	await(t, "the call has come", func() bool { return c.far.count(number) == 1 })
+	return c.far.session.Entrust(nil, 1, bodyOf(number, 8))
+}
+
+func (c *client) checkOnce(t *testing.T) {
+	await(t, "a check has been answered", func() bool {
+		c.session.Check()
+		c.session.mu.Lock()
+		defer c.session.mu.Unlock()
+		return !c.session.unchecked && !c.session.checking
+	})
+}
+
+func TestAnEntrustedAnswerArrivesOnceAndNeverEarly(t *testing.T) {
+	for name, play := range map[string]func(t *testing.T, c *client, relay func(), ticket Ticket){
+		"relayed": func(t *testing.T, c *client, relay func(), ticket Ticket) {
+			relay()
+			c.awaitAnswers(t, false)
+			ticket.Release()
+		},
+		"relayed and reclaimed": func(_ *testing.T, _ *client, relay func(), ticket Ticket) {
+			relay()
+			ticket.Reclaim()
+		},
+		"reclaimed": func(_ *testing.T, _ *client, _ func(), ticket Ticket) { ticket.Reclaim() },
+		"lost": func(t *testing.T, c *client, _ func(), ticket Ticket) {
+			ticket.Release()
+			c.checkOnce(t)
+		},
+		"checked while it is held": func(t *testing.T, c *client, _ func(), ticket Ticket) {
+			if c.checkOnce(t); c.count(0) > 0 {
+				t.Error("the answer came early")
+			}
+			ticket.Release()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _, tail := entrusting(t)
+			sealed, ticket := c.callAndEntrust(t)
+			play(t, c, func() { tail.hub.Relay(sealed) }, ticket)
+			c.awaitAnswers(t, false)
+			c.checkOnce(t)
+			c.expectAllOnce(t)
+		})
+	}
+}
+
+func TestAVoidAnswerNeverArrivesAndLeavesNoGap(t *testing.T) {
+	c, _, tail := entrusting(t)
+	_, ticket := c.callAndEntrust(t)
+	ticket.Void()
+	for i := range uint64(2 * mostKept) {
+		sealed, ticket := c.callAndEntrust(t)
+		if ticket.IsZero() {
+			t.Fatalf("answer %d was not taken", i)
+		}
+		tail.hub.Relay(sealed)
+		await(t, "the answer has come", func() bool { return c.count(i+1) == 1 })
+		ticket.Release()
+	}
+	if c.checkOnce(t); c.count(0) > 0 {
+		t.Error("the void answer came")
+	}
+}
+
+func TestNothingIsEntrustedWhereOtherNodesDoNotReach(t *testing.T) {
+	c, head, _ := entrusting(t)
+	for lost := 0; ; lost++ {
+		_, ticket := c.callAndEntrust(t)
+		if ticket.IsZero() {
+			break
+		}
+		ticket.Release()
+		if c.awaitAnswers(t, true); lost >= 2 {
+			t.Fatal("answers are still entrusted")
+		}
+	}
+	if !c.far.session.Send(1, bodyOf(c.next-1, 8)) {
+		t.Error("the node's own answers have left the path too")
+	}
+	behindNAT, _ := behindMiddle(t, head)
+	if _, ticket := behindNAT.callAndEntrust(t); !ticket.IsZero() {
+		t.Error("an answer through a NAT was entrusted")
+	}
+}
