@@ -150,9 +150,11 @@ func TestAPathThatFailsIsLeftAndTriedAgain(t *testing.T) {
 			m.set(untouched)
 			c.awaitProof(t)
 			m.set(failing)
-			for slow := 0; c.send(1000); slow++ {
-				if c.awaitAnswers(t, true); slow > 2*mostTrouble/lossWeight {
-					t.Fatalf("%d calls in a row were lost", slow)
+			for before := dropped.Load(); c.send(1000); {
+				lost := int32(c.next) - 1
+				await(t, "the call or its answer is lost", func() bool { return dropped.Load()-before >= lost })
+				if c.awaitAnswers(t, true); lost > 1+mostTrouble/lossWeight {
+					t.Fatalf("%d calls in a row were lost", lost)
 				}
 			}
 			m.set(untouched)
