@@ -2,16 +2,14 @@ package wal
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"regexp"
 	"slices"
 	"strconv"
 	"time"
 
-	"example.com/catena/internal/base/files/durable"
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/replication/chain"
-	"example.com/catena/internal/storage/diskmeter"
 	"example.com/catena/internal/storage/store/packs"
 )
 
@@ -23,7 +21,7 @@ import (
 // A draft has its blocks before any record refers to it. Such a record cannot be taken
 // back, so the whole log would wait behind a draft that found no space.
 
-// spareDrafts is how many unused drafts the keeper has ready, once a shard has wanted one.
+// spareDrafts is how many unused drafts the drafter has ready, once a shard has wanted one.
 const spareDrafts = 8
 
 // draftID is drawn at random.
@@ -69,8 +67,9 @@ type drafts struct {
 	kept map[draftID]bool
 	// longest is about the most that a draft has needed lately. A flush cuts off the rest of its file.
 	longest uint32
-	// wanted says that spares are to be kept.
-	wanted bool
+	// wanted says that spares are to be kept, and lacking wakes the drafter.
+	wanted  bool
+	lacking wake.Flag
 	// unsynced has all shards' extensions, oldest first.
 	unsynced      []*extension
 	unsyncedBytes int
@@ -132,7 +131,7 @@ func (s *Shard) draftLocked(size uint32) *draft {
 	l.dropSparesLocked(func(d *draft) bool { return 2*d.allocated <= l.spareSizeLocked() && !l.hasBlocksLocked(d, size) })
 	if !l.drafts.wanted {
 		l.drafts.wanted = true
-		l.callKeeperLocked()
+		l.drafts.lacking.Raise()
 	}
 	i := slices.IndexFunc(l.drafts.spare, func(d *draft) bool { return l.hasBlocksLocked(d, size) })
 	if i < 0 {
@@ -141,7 +140,7 @@ func (s *Shard) draftLocked(size uint32) *draft {
 	d := l.drafts.spare[i]
 	s.draftEnded = len(s.drafts) > 0
 	s.drafts, l.drafts.spare = append(s.drafts, d), slices.Delete(l.drafts.spare, i, i+1)
-	l.callKeeperLocked()
+	l.drafts.lacking.Raise()
 	return d
 }
 
@@ -243,55 +242,4 @@ func (l *Log) takeDeadDraftsLocked() (dead []draftID) {
 		s.drafts = slices.DeleteFunc(s.drafts, func(d *draft) bool { return !l.drafts.all[d.id] })
 	}
 	return dead
-}
-
-// prepareDraftsLocked makes spares, whose names are durable before any record refers to them.
-func (l *Log) prepareDraftsLocked() error {
-	if !l.drafts.wanted || len(l.drafts.spare) >= spareDrafts {
-		return nil
-	}
-	made, size := make([]*draft, spareDrafts-len(l.drafts.spare)), l.spareSizeLocked()
-	err := l.unlocked(func() error {
-		for i := range made {
-			made[i] = &draft{id: draftID(rand.Uint64())}
-			// A record has the checksum of each of its values, so no stale block can pass for one.
-			path := l.draftPath(made[i].id)
-			made[i].size = uint32(l.takeSpare(path, int64(size)))
-			f, err := l.fs.OpenReadWrite(path, diskmeter.Packs)
-			if err != nil {
-				return err
-			}
-			// A file system that cannot preallocate has no reserve either, so nothing is lost by going on.
-			if made[i].allocated = made[i].size; made[i].size < min(size, l.roomOf(made[i])) && !durable.RanOut(f.Preallocate(0, int64(size))) {
-				made[i].allocated = size
-			}
-			if err := f.Close(); err != nil {
-				return err
-			}
-		}
-		return durable.SyncDir(l.fs, l.dir)
-	})
-	if err != nil {
-		return err
-	}
-	for _, d := range made {
-		l.drafts.all[d.id], l.drafts.spare = true, append(l.drafts.spare, d)
-	}
-	return nil
-}
-
-// LacksDrafts reports whether the keeper has spare drafts to make. Until it has made them, an entry may find none.
-func (l *Log) LacksDrafts() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.err == nil && l.drafts.wanted && len(l.drafts.spare) < spareDrafts
-}
-
-// dropSparesLocked has spares replaced by some that suit the present load and target.
-func (l *Log) dropSparesLocked(unfit func(*draft) bool) {
-	before := len(l.drafts.spare)
-	l.drafts.spare = slices.DeleteFunc(l.drafts.spare, unfit)
-	if len(l.drafts.spare) < before {
-		l.callKeeperLocked()
-	}
 }

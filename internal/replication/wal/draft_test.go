@@ -10,8 +10,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	small "example.com/catena/internal/base/fault/sized"
 	"example.com/catena/internal/base/files/durable"
@@ -198,5 +200,35 @@ func TestNoRecordRefersToADraftThatFindsNoSpace(t *testing.T) {
 	drafts, done := l.Drafts(0, last)
 	if done(); err != nil || len(entries) != int(last) || len(drafts) == 0 {
 		t.Fatalf("read %d of %d entries, with %d drafts: %v", len(entries), last, len(drafts), err)
+	}
+}
+
+func TestDraftsAreMadeWhileTheKeeperWaitsForTheDisk(t *testing.T) {
+	var stalls atomic.Bool
+	stalled, resume := make(chan struct{}), make(chan struct{})
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFilePreallocate && strings.HasSuffix(op.Path, ".log") && stalls.CompareAndSwap(true, false) {
+			close(stalled)
+			<-resume
+		}
+		return nil
+	}))
+	l := mustOpen(t, Options{FS: fs, Dir: testDir, SizeCap: 64 << 20, FlushAfter: 32 << 20})
+	defer func() { must(t, l.Close()) }()
+	defer close(resume)
+	l.mu.Lock()
+	for l.spare == nil {
+		l.progress.Wait()
+	}
+	stalls.Store(true)
+	l.leaveEarlyLocked()
+	l.mu.Unlock()
+	<-stalled
+	e := cluster.Entry{Position: cluster.Position{Epoch: 1, Seq: 1}, Payload: make([]byte, 40_000)}
+	l.Shard(0).AppendDrafting(e, []packs.Value{{Name: []byte("save"), End: len(e.Payload)}})
+	for deadline := time.Now().Add(time.Minute); l.LacksDrafts(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("no drafts are made")
+		}
 	}
 }

@@ -182,7 +182,7 @@ func (l *Log) prepareSegment(number uint64, size uint32, old *file) (_ *file, er
 // claimBlocks returns the size that the segment is to have, which on a full disk is the least.
 // The keeper must not wait for space halfway through the zeros, since only it can free the log's.
 func (l *Log) claimBlocks(f *file, size uint32) (uint32, error) {
-	err := f.handle.Preallocate(0, int64(roundUp(int(size), f.block)))
+	_, err := l.allocator.Allocate(f.handle.Preallocate, int64(f.size), int64(roundUp(int(size), f.block)))
 	switch {
 	case durable.RanOut(err):
 		return min(size, uint32(l.firstSize)), nil

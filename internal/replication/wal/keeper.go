@@ -33,9 +33,6 @@ func (l *Log) unlocked(f func() error) error {
 }
 
 func (l *Log) tidyLocked(p *spiller) error {
-	if err := l.prepareDraftsLocked(); err != nil {
-		return err
-	}
 	dead, deadDrafts, needsSpare := l.takeDeadLocked(), l.takeDeadDraftsLocked(), l.spare == nil
 	// This covers the records that made the files dead, and the checkpoint
 	// of the segment that the spare will follow.

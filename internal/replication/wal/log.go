@@ -3,7 +3,7 @@
 // Shards add records to a buffer. One writer, a task of the node's loops, takes the buffer as a
 // round, and makes it durable with one write and one sync while the next round
 // fills. One keeper goroutine prepares the next segment, and evicts the oldest
-// when the log is full. internal/replication/wal/FORMAT.md describes the files.
+// when the log is full. A drafter prepares the drafts. internal/replication/wal/FORMAT.md describes the files.
 //
 // The invariants:
 //
@@ -40,6 +40,7 @@ import (
 	"example.com/catena/internal/base/cpu/rounds"
 	"example.com/catena/internal/base/cpu/spin"
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/wake"
 	"example.com/catena/internal/replication/chain"
 	"example.com/catena/internal/storage/background"
 )
@@ -155,6 +156,7 @@ type Log struct {
 	pinned    []*file
 	hasChores bool
 	zeros     *background.Class
+	allocator background.Allocator
 	// bookmarks is oldest first.
 	bookmarks []bookmark
 	// damaged is the verdict that checkpoints carry.
@@ -182,7 +184,7 @@ func Open(o Options) (*Log, error) {
 		folder: folder{o.FS, o.Dir}, takeSpare: o.TakeSpare, setAside: o.SetAside, sizeCap: o.SizeCap, mostUnflushed: o.FlushAfter, fatal: o.Fatal, rounds: o.Rounds,
 		segmentSize: uint32(roundUp(int(segmentSize), blockSize)),
 		shards:      map[cluster.ShardID]*Shard{},
-		drafts:      drafts{all: map[draftID]bool{}, lent: map[draftID]bool{}, writing: make(chan struct{}, mostExtensions), usualWrite: longestCounted},
+		drafts:      drafts{all: map[draftID]bool{}, lent: map[draftID]bool{}, lacking: wake.New(), writing: make(chan struct{}, mostExtensions), usualWrite: longestCounted},
 		witness:     newWitness(o.FS, o.Dir),
 		meter:       newMeter(o.Scheduler),
 	}
@@ -196,6 +198,7 @@ func Open(o Options) (*Log, error) {
 	l.writer = writer{task: o.Rounds.NewTask(l.runWriter), next: new(round)}
 	l.callWriter()
 	l.workers.Go(l.runKeeper)
+	l.workers.Go(l.runDrafter)
 	l.workers.Go(l.runWitness)
 	return l, nil
 }
