@@ -2,7 +2,6 @@ package disk
 
 import (
 	"errors"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,9 +21,9 @@ func (b *Batch) WriteApart(size int64, build func(*ApartFile) error) error {
 	if err := b.EndFile(); err != nil {
 		return err
 	}
-	var expected atomic.Int64
-	expected.Store(size)
-	f, err := b.create(b.packWork, &expected)
+	path := b.nextPath()
+	b.paths = append(b.paths, path)
+	f, err := b.db.beginTable(path, b.packWork, b.db.shared.spares.TakeForPadded(path, size) > 0, b.job)
 	if err != nil {
 		return err
 	}
