@@ -39,6 +39,7 @@ const (
 	FollowingHolds
 	HeldReads
 	Letters
+	Parcels
 	Switches
 	Cessions
 	Checksums
@@ -97,7 +98,8 @@ var counterNames = [counters]string{
 	"IDs reused or from the future", "IDs too old",
 	"named IDs that ended", "named IDs forgotten", "names used again", "attempts that came after their ID had gone",
 	"keys expired", "writes of the server's own",
-	"commits over several partitions", "holds that followed others", "reads that met a hold", "letters between heads", "freezes and thaws", "shards that ceded", "checksums", "cuts for a backup",
+	"commits over several partitions", "holds that followed others", "reads that met a hold", "letters between heads", "parcels and their receipts",
+	"freezes and thaws", "shards that ceded", "checksums", "cuts for a backup",
 	"records of the change feed", "consumers that fell behind the floor",
 	"consumers that followed a range", "moves cancelled", "copies of ranges given up",
 	"ranges moved", "ranges moved with holds or decisions", "surveys of ranges", "cuts amid a move", "rebuilds amid a move",

@@ -78,6 +78,10 @@ func (p peers) Send(to cluster.Peer, id cluster.ShardID, encode func([]byte) []b
 	m := p.decode(data)
 	if isLetter(data) {
 		w.counts[Letters]++
+	} else if isParcel(data) {
+		if w.counts[Parcels]++; target != nil {
+			target.checkReaches(release.Level4, "a parcel")
+		}
 	} else if m == nil {
 		w.counts[DiskLimits]++
 	} else if w.counts[Messages]++; m.Kind == chain.KindReceipt {
@@ -137,9 +141,9 @@ func (nw *network) encode(encode func([]byte) []byte) []byte {
 	return data
 }
 
-// decode returns nil for a node's limit on writes and for a letter, which are not a chain's.
+// decode returns nil for a node's limit on writes, a letter and a parcel, which are not a chain's.
 func (p *process) decode(data []byte) *chain.Message {
-	if data[0] == 0 || isLetter(data) {
+	if data[0] == 0 || isLetter(data) || isParcel(data) {
 		return nil
 	}
 	if err := p.message.Decode(data); err != nil {
@@ -150,7 +154,13 @@ func (p *process) decode(data []byte) *chain.Message {
 
 func isLetter(data []byte) bool { return data[0] == 1 || data[0] == 2 }
 
+// isParcel counts a parcel's receipt too.
+func isParcel(data []byte) bool { return data[0] == 4 || data[0] == 5 }
+
 func (p *process) describe(data []byte) string {
+	if d := wire.NewDecoder(data[1:]); isParcel(data) {
+		return fmt.Sprintf("a parcel (receipt: %v) of epoch %d for entry %d", data[0] == 5, d.Uvarint(), d.Uvarint())
+	}
 	if isLetter(data) && move.IsMessage(data[1:]) {
 		var m move.Message
 		m.Decode(new(wire.NewDecoder(data[1:])))

@@ -52,6 +52,7 @@ func (r *Replica) advanceMark() bool {
 	}
 	r.floor = end.floor
 	r.raiseCommit(end.durable)
+	r.host.Committed(cluster.Position{Epoch: r.config.Epoch, Seq: r.commit})
 	return true
 }
 

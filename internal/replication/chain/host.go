@@ -29,6 +29,8 @@ type Host interface {
 	// MemoryFailed says that the replica's own payload of an entry has changed since it was checked. The node must stop.
 	MemoryFailed(at cluster.Position)
 
+	// Committed says, at the tail alone, that this epoch's entries have committed up to at. No other member has been told yet.
+	Committed(at cluster.Position)
 	// Apply gives the database the next committed entry. It returns false if
 	// the database has no room; the replica then offers it again at each Flush.
 	Apply(e cluster.Entry) bool

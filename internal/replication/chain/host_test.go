@@ -144,6 +144,7 @@ func (h *testHost) Fetch(job JobID, source cluster.Peer, span cluster.Span) {
 
 func (h *testHost) Apply(cluster.Entry) bool          { return !h.full }
 func (h *testHost) Report(r cluster.Report)           { h.latest = r }
+func (h *testHost) Committed(cluster.Position)        {}
 func (h *testHost) Erase()                            { h.gone = true }
 func (h *testHost) FetchSnapshot(JobID, cluster.Peer) {}
 func (h *testHost) InstallSnapshot()                  {}

@@ -227,6 +227,14 @@ func (r *Replica) IsHead() bool { return r.Serving() && r.index == 0 }
 // applied the epoch's opening entry and so every entry that it inherited.
 func (r *Replica) Leading() bool { return r.IsHead() && r.applied.Seq >= r.opening }
 
+// TowardsTail returns the next full member in this epoch, which is the replica itself at the tail. It reports false unless it is one too.
+func (r *Replica) TowardsTail(epoch cluster.Epoch) (_ cluster.Peer, full bool) {
+	if r.role != cluster.Full || epoch != r.config.Epoch {
+		return cluster.Peer{}, false
+	}
+	return r.config.Members[min(r.index+1, r.tail)].Peer, true
+}
+
 // Next is the position that Propose would give an entry, on a replica that is Leading.
 func (r *Replica) Next() cluster.Position {
 	return cluster.Position{Epoch: r.config.Epoch, Seq: r.last + 1}

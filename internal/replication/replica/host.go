@@ -73,6 +73,8 @@ func (h host) issued(t chain.Ticket) chain.Ticket {
 	return t
 }
 
+func (h host) Committed(at cluster.Position) { h.openParcels(at) }
+
 func (h host) Apply(e cluster.Entry) bool {
 	if h.store == nil {
 		h.wantStore()

@@ -20,12 +20,15 @@ import (
 // or whose link is in doubt, goes to another member of that chain, which passes it on to its head. If the links to
 // all of that chain are in doubt, the letter leaves by way of a member of its own, and of a node outside both.
 
-// A letter's first byte is one of these. No limit and no chain message starts with them.
+// The first byte of a letter, a parcel or a receipt is one of these. No limit and no chain message starts with them.
 const (
 	letterKind   = 1
 	passedOnKind = 2
 	// outboundKind is followed by the shard that the letter is for.
 	outboundKind = 3
+	// These two are in parcels.go, and need release.Level4.
+	parcelKind  = 4
+	receiptKind = 5
 )
 
 // The steps at which a test can stop a node.
@@ -36,10 +39,6 @@ var (
 
 // waitingShares bounds the calls that wait for holds and votes.
 const waitingShares = 4
-
-func isLetter(message []byte) bool {
-	return len(message) > 1 && (message[0] == letterKind || message[0] == passedOnKind)
-}
 
 func (r *replica) post(letters []cross.Letter) {
 	for i := 0; i < len(letters) && r.set.Locate != nil; i++ {

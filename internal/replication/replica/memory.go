@@ -67,7 +67,7 @@ func (l *leases) update(r *replica) {
 	}
 	writes := r.writes.ready.size() + parked
 	l.calls.Track(writes + r.reads.ready.size() + r.writes.answerBytes + overlay)
-	l.entries.Track(unapplied + r.readBack.count(r))
+	l.entries.Track(unapplied + r.readBack.count(r) + len(r.parcels.waiting))
 	r.follower.countBacklog(r, unapplied)
 	r.standIn.forgetLog(r)
 	if held := l.large.Held(); held > 0 {

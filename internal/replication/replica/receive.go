@@ -10,8 +10,7 @@ func (r *replica) receive() {
 	}
 	m := &r.message
 	for _, in := range r.batch.messages {
-		if isLetter(in.body) {
-			r.hear(in.body)
+		if r.receiveBesideChain(in.body) {
 			in.buffer.Release()
 			continue
 		}
@@ -33,4 +32,22 @@ func (r *replica) receive() {
 	}
 	r.source = nil
 	clear(r.batch.messages)
+}
+
+// receiveBesideChain takes a message that is not for the chain's state machine, and reports whether it is one.
+func (r *replica) receiveBesideChain(message []byte) bool {
+	if len(message) < 2 {
+		return false
+	}
+	switch message[0] {
+	case letterKind, passedOnKind:
+		r.hear(message)
+	case parcelKind:
+		r.receiveParcel(message[1:])
+	case receiptKind:
+		r.receiveReceipt(message[1:])
+	default:
+		return false
+	}
+	return true
 }

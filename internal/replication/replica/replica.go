@@ -88,6 +88,7 @@ type shardCopy struct {
 	// endSnapshot is set while a snapshot is on its way, or staged.
 	endSnapshot context.CancelFunc
 	kept        ring.Queue[keptPayload]
+	parcels     parcels
 	sending     transport.Encoder[*chain.Message]
 	erase       bool // the chain has ordered it
 }
@@ -141,6 +142,7 @@ func (r *replica) configure(c *cluster.Config) {
 		o.Configured(c)
 	}
 	r.chain.Configure(c)
+	r.parcels.keepOnly(c.Epoch)
 	// The next configuration in this batch could make it the head again.
 	if !r.chain.IsHead() {
 		r.stepDown()

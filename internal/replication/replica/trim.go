@@ -9,6 +9,7 @@ import (
 func (r *replica) trimLists() {
 	most := max(r.set.Ledger.Floor()/int(max(r.set.open.Load(), 1)), minShare) / batchesInShare
 	trim(&r.reads.confirming, most)
+	trim(&r.parcels.waiting, most)
 	for _, l := range [...]*lineup{&r.reads.ready, &r.writes.ready} {
 		trim(&l.arrived, most)
 		trim(&l.batch, most)

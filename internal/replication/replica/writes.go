@@ -185,6 +185,7 @@ func (r *replica) logProposal(entry store.Proposal, p proposal) {
 		w.filled++
 	}
 	w.proposed = append(w.proposed, p)
+	r.sendParcel(&w.proposed[len(w.proposed)-1])
 	w.answerBytes += p.answers.Bytes()
 	w.calls += p.answers.Calls()
 }

@@ -161,6 +161,8 @@ type Letter struct {
 	Unhurried bool
 	// vote is set if it may be taken back.
 	vote *whereabouts
+	// keepsOrder says that it must not overtake an earlier one. entrusted is set by Outbox.Entrust.
+	keepsOrder, entrusted bool
 }
 
 // answer returns a message that goes back the way that m has come.

@@ -26,27 +26,11 @@ const (
 	recalled
 )
 
-// Outbox has the letters that wait for an entry.
-type Outbox struct{ letters []Letter }
-
-// Empty reports whether there is none.
-func (o Outbox) Empty() bool { return len(o.letters) == 0 }
-
-// Open is called once, when the entry has committed, and never beside a call of the head. It returns the letters to send.
-func (o Outbox) Open() []Letter {
-	return slices.DeleteFunc(o.letters, func(l Letter) bool {
-		if l.vote != nil && *l.vote == kept {
-			*l.vote = left
-		}
-		return l.vote != nil && *l.vote == recalled
-	})
-}
-
 // voteForNow sends a hold's only vote, so that it may be taken back.
 func (h *Head) voteForNow(held *Hold, repeated bool) {
 	held.sent = repeated
 	h.vote(held)
-	letter := &h.mail.Committed.letters[len(h.mail.Committed.letters)-1]
+	letter := h.mail.Committed.last()
 	letter.vote = new(kept)
 	held.onlyVote, held.votedIn, held.repeated = letter.vote, h.mailings, repeated
 }
