@@ -127,6 +127,7 @@ func (d *database) Execute(calls []store.Call, now store.Now, reply func(*store.
 		reply(call, answer)
 	})
 	d.followEntry(x, replies, &now, p.Payload)
+	d.noteLetters(&p)
 	d.endEntry(x, &p)
 	return p, used
 }

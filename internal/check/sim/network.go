@@ -34,6 +34,8 @@ type network struct {
 	// tap, if not nil, sees each message first, and may take it over by returning true.
 	tap   func(envelope) bool
 	arena []byte
+	// awaited has the entries that each letter waits for.
+	awaited map[string][]awaitedEntry
 }
 
 // blocked reports whether the link has been losing everything for at least length.
@@ -77,6 +79,7 @@ func (p peers) Send(to cluster.Peer, id cluster.ShardID, encode func([]byte) []b
 	data := w.network.encode(encode)
 	m := p.decode(data)
 	if isLetter(data) {
+		p.checkLetter(data)
 		w.counts[Letters]++
 	} else if isParcel(data) {
 		if w.counts[Parcels]++; target != nil {
@@ -153,9 +156,6 @@ func (p *process) decode(data []byte) *chain.Message {
 }
 
 func isLetter(data []byte) bool { return data[0] == 1 || data[0] == 2 }
-
-// isParcel counts a parcel's receipt too.
-func isParcel(data []byte) bool { return data[0] == 4 || data[0] == 5 }
 
 func (p *process) describe(data []byte) string {
 	if d := wire.NewDecoder(data[1:]); isParcel(data) {
