@@ -34,6 +34,8 @@ type attempt struct {
 	entry    cluster.Position
 	// answer is zero until there is one.
 	answer wire.Status
+	// relayed says that it came from the tail. The head then gives its own too.
+	relayed bool
 }
 
 // client is one of a process's connections. An answer counts from the moment that it is sent.
@@ -60,9 +62,15 @@ func (c *client) Send(id cluster.ShardID, encode func([]byte) []byte) bool {
 		if tag == wire.LatchedTag {
 			continue
 		}
+		if tag < wire.Tag(len(c.attempts)) && c.attempts[tag].relayed {
+			c.attempts[tag].relayed = false
+			c.attempts[tag].to.checkSecondAnswer(c.attempts[tag], reply)
+			continue
+		}
 		if tag >= wire.Tag(len(c.attempts)) || c.attempts[tag].client != c || c.attempts[tag].to.shard.id != id || c.attempts[tag].answer != 0 {
 			c.failf("%v answers call %d of shard %d twice, or to the wrong client", c.peer, tag, id)
 		}
+		c.attempts[tag].to.checkAnswer(c.attempts[tag], reply)
 		c.attempts[tag].to.takeAnswer(c.attempts[tag], reply)
 	}
 	return true
@@ -74,7 +82,6 @@ func (r *replica) takeAnswer(a *attempt, reply []byte) {
 		r.logf("answers request %d with %+v", a.id, o)
 	}
 	a.answer, r.unanswered = o.Status, r.unanswered-1
-	r.checkAnswer(a, reply)
 	if a.isOfCheck() {
 		return
 	}

@@ -40,6 +40,7 @@ const (
 	HeldReads
 	Letters
 	Parcels
+	RelayedAnswers
 	Switches
 	Cessions
 	Checksums
@@ -98,7 +99,7 @@ var counterNames = [counters]string{
 	"IDs reused or from the future", "IDs too old",
 	"named IDs that ended", "named IDs forgotten", "names used again", "attempts that came after their ID had gone",
 	"keys expired", "writes of the server's own",
-	"commits over several partitions", "holds that followed others", "reads that met a hold", "letters between heads", "parcels and their receipts",
+	"commits over several partitions", "holds that followed others", "reads that met a hold", "letters between heads", "parcels and their receipts", "answers from a tail",
 	"freezes and thaws", "shards that ceded", "checksums", "cuts for a backup",
 	"records of the change feed", "consumers that fell behind the floor",
 	"consumers that followed a range", "moves cancelled", "copies of ranges given up",

@@ -36,6 +36,7 @@ type network struct {
 	arena []byte
 	// awaited has the entries that each letter waits for.
 	awaited map[string][]awaitedEntry
+	sealed  []sealedRun
 }
 
 // blocked reports whether the link has been losing everything for at least length.

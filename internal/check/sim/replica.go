@@ -67,7 +67,7 @@ func (p *process) startReplicas() {
 		Self: p.peer, Sizes: p.replicaSizes, Ledger: memory, Logger: slog.New(slog.DiscardHandler),
 		Machine: server.Machine{Scheduler: scheduler{p}, Log: nodeLog{p}, Stores: folders{p}, Copier: copier{p}, Space: account{p}},
 		Peers:   peers{p}, Locate: p.locate, ConfigOf: p.configOf, Observer: observer{p}, Report: p.takeReport,
-		Fatal: fatal,
+		Relay: p.relay, Fatal: fatal,
 	})
 	if err != nil {
 		p.failf("%v does not start: %v", p.peer, err)

@@ -152,10 +152,10 @@ func (r *replica) checkInstall() {
 
 // checkAnswer holds an outcome to what it promises. Even a replay or a conflict must wait for its entry.
 func (r *replica) checkAnswer(a *attempt, reply []byte) {
-	switch isWrite := a.request.Kind != wire.KindRead || a.request.Queued; {
-	case a.answer == wire.Retryable && isWrite && a.executed:
+	switch status, isWrite := outcomeOf(reply).Status, a.request.Kind != wire.KindRead || a.request.Queued; {
+	case status == wire.Retryable && isWrite && a.executed:
 		r.failf("%v calls request %d of shard %d retryable, and has executed it", r.peer, a.id, r.shard.id)
-	case a.answer == wire.Retryable, a.answer == wire.Unknown && isWrite:
+	case status == wire.Retryable, status == wire.Unknown && isWrite:
 	case !bytes.Equal(reply, a.reply):
 		r.failf("%v answers a call of shard %d with %+v, which is not from its store", r.peer, r.shard.id, outcomeOf(reply))
 	case isWrite:

@@ -50,7 +50,8 @@ func NewServer(ctx context.Context, o Options) *Server { return &Server{node: o,
 
 // Connect adds a client that has no connection. Its frames come by Submit.
 func (s *Server) Connect(answers Outlet, caller transport.Caller, hangUp func()) *Client {
-	return &Client{sender: answers, caller: caller, hangUp: hangUp, server: s}
+	sealer, _ := answers.(Sealer)
+	return &Client{sender: answers, sealer: sealer, caller: caller, hangUp: hangUp, server: s}
 }
 
 // ServeClient upgrades a connection to the client protocol.
@@ -65,9 +66,6 @@ func (s *Server) ServeClient(w http.ResponseWriter, r *http.Request, maps Maps) 
 	c.levelsBehind = release.Highest - min(wire.SenderLevel(r.Header), release.Highest)
 	c.serve()
 }
-
-// Relay sends what Answers.Entrust has appended on another node. It does not keep the bytes.
-func (s *Server) Relay(sealed []byte) { s.node.Datagrams.Relay(sealed) }
 
 // newSender has no limit of its own: see Client.Behind.
 func (s *Server) newSender(c *Client) *transport.Sender {

@@ -17,7 +17,7 @@ import (
 //   - It sends the head a receipt, just ahead of the commit point.
 //   - The head sends whatever it has no receipt for. So any member may drop a parcel, and a lost receipt makes only doubles.
 //
-// A parcel is the entry's position, the letters, each with its hash and length, and an empty one.
+// A parcel is the entry's position, the letters, each with its hash and length, an empty one, and the sealed answers.
 // A receipt is the position.
 
 // mostInParcel leaves with the head what would hold up an entry.
@@ -43,7 +43,7 @@ func decodePosition(d *wire.Decoder) cluster.Position {
 // sendParcel comes before the chain sends the proposal's entry.
 func (r *replica) sendParcel(p *proposal) {
 	next, _ := r.chain.TowardsTail(p.at.Epoch)
-	if next == r.set.Self || r.level < release.Level4 || p.letters.Empty() {
+	if next == r.set.Self || r.level < release.Level4 || p.letters.Empty() && p.answers.Calls() == 0 {
 		return
 	}
 	b := appendPosition(r.parcels.making[:0], p.at)
@@ -56,6 +56,7 @@ func (r *replica) sendParcel(p *proposal) {
 		return fits
 	})
 	b = wire.AppendBytes(b, "")
+	b = p.answers.Entrust(r.shard, b, mostInParcel-len(b))
 	if r.parcels.making = b; len(b) > empty+1 {
 		r.sendLetter(next, r.shard, envelope{parcelKind, b}, false)
 	}
@@ -67,6 +68,7 @@ func (r *replica) receiveParcel(parcel []byte) {
 	case !full:
 	case next != r.set.Self:
 		r.sendLetter(next, r.shard, envelope{parcelKind, parcel}, false)
+	case r.set.Relay == nil:
 	case at.Compare(ps.newest) > 0 && at.Seq > r.chain.Progress().Commit && len(ps.waiting) < r.set.share():
 		ps.waiting, ps.newest = wire.AppendBytes(ps.waiting, parcel), at
 	}
@@ -93,6 +95,7 @@ func (r *replica) openParcels(committed cluster.Position) {
 				r.post([]cross.Letter{{To: cluster.Hash(binary.LittleEndian.Uint64(to)), Body: body}})
 			}
 		}
+		r.set.Relay(d.Rest())
 		ps.making = appendPosition(ps.making[:0], at)
 		r.sendLetter(r.members()[0].Peer, r.shard, envelope{receiptKind, ps.making}, false)
 	}
@@ -103,6 +106,6 @@ func (r *replica) receiveReceipt(receipt []byte) {
 	d, proposed := wire.NewDecoder(receipt), r.writes.proposed
 	at := decodePosition(&d)
 	if i := slices.IndexFunc(proposed, func(p proposal) bool { return p.at == at }); i >= 0 {
-		proposed[i].letters.Delivered()
+		proposed[i].delivered = true
 	}
 }

@@ -41,7 +41,9 @@ type Options struct {
 	Rounds *rounds.Pool
 	// Datagrams may be nil.
 	Datagrams *datagram.Hub
-	Peers     Peers
+	// Relay is datagram.Hub.Relay. If it is nil, the node sends nothing for the heads of its chains.
+	Relay func(sealed []byte)
+	Peers Peers
 	// Locate returns the newest configuration of the shard that is thought to own a hash. Either may be nil, and messages to other heads are then lost.
 	Locate func(cluster.Hash) *cluster.Config
 	// ConfigOf is the same for a shard.
