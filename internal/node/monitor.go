@@ -131,6 +131,7 @@ func (n *node) collectDatagrams(s monitor.Scrape) {
 	s.Counter("datagrams_received_total", "UDP datagrams that the node has read.", float64(counts.Received.Load()))
 	s.Counter("datagrams_refused_total", "Those of them that were damaged, forged, doubled or for a connection that had ended or had to wait.", float64(counts.Refused.Load()))
 	s.Counter("datagrams_sent_total", "UDP datagrams that the node has sent.", float64(counts.Sent.Load()))
+	s.Counter("datagrams_relayed_total", "Those of them that the node has sent as a chain's tail, with answers to writes.", float64(counts.Relayed.Load()))
 	s.Counter("datagram_checks_total", "Times that a client has asked whether a late call or its answer was lost.", float64(counts.Checks.Load()))
 	s.Counter("datagrams_repaired_total", "Datagrams to or from clients that were missing then, and were sent again by TCP.", float64(counts.Repaired.Load()))
 }

@@ -11,7 +11,8 @@ import (
 // datagrams is a client as its session sees it. That may call while the stream is read, so it leaves the state of that alone.
 type datagrams Client
 
-func (d *datagrams) Prefetch() { prefetch.Write(d) }
+func (d *datagrams) Prefetch()     { prefetch.Write(d) }
+func (d *datagrams) PrefetchMore() { d.bundler.sender.PrefetchBacklog() }
 
 // Admits leaves the calls of a client that is behind to its stream, where they wait unread.
 func (d *datagrams) Admits() bool { return !(*Client)(d).Behind() }

@@ -43,6 +43,9 @@ func (p parcel) appendStreamed(b []byte) []byte {
 // takeStreamed hands on the parcels of a report or a repair that are new, and counts them. It needs e.reading.
 func (e *end) takeStreamed(b []byte) (fresh int, _ error) {
 	const head = 4 + 2
+	if len(b) > mostKeptBytes {
+		return 0, errMalformed
+	}
 	for len(b) > 0 {
 		if len(b) < head {
 			return 0, errMalformed
@@ -70,7 +73,7 @@ func (e *end) takeStreamed(b []byte) (fresh int, _ error) {
 func (e *end) repair(s serial, noteLocked func()) {
 	var repair []byte
 	e.mu.Lock()
-	if p := e.outbox.find(s); p != nil && !p.is(streamed) {
+	if p, kept := e.outbox.find(s); kept && !p.is(streamed) {
 		if repair = p.appendStreamed([]byte{controlRepair}); noteLocked != nil {
 			noteLocked()
 		}

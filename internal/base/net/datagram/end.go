@@ -78,7 +78,7 @@ func (e *end) close() {
 // table finds sessions by their IDs, with no lock. An ID is the table's mark, a count, and a place.
 // The count keeps a late record of a place's last session from the next, whose key would refuse it too.
 type table[T any] struct {
-	// mark is random. The kernel drops the datagrams that lack it.
+	// mark is random, so junk lacks it.
 	mark   uint32
 	places atomic.Pointer[[]atomic.Pointer[T]]
 

@@ -8,9 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync/atomic"
-	"time"
 
-	"example.com/catena/internal/base/cpu/prefetch"
 	"example.com/catena/internal/base/cpu/rounds"
 	"example.com/catena/internal/base/fault"
 	"example.com/catena/internal/base/memory/ledger"
@@ -18,7 +16,7 @@ import (
 
 const (
 	// nodeRoom is asked of the kernel for the calls that wait for a node. It holds about 8,000. Where net.core.rmem_max
-	// allows a socket less, there are more sockets. There is also one for every two cores, so that these can read and write at once.
+	// allows a socket less, there are more sockets, up to mostSockets.
 	nodeRoom    = 8 << 20
 	mostSockets = 16
 )
@@ -28,7 +26,8 @@ type Hub struct {
 	Counts Counts
 
 	sessions table[Served]
-	inlets   []*inlet
+	sockets  []*udp
+	unwatch  []func()
 	outlets  []*outlet
 	account  *ledger.Account
 	at       netip.Addr
@@ -40,6 +39,8 @@ type Hub struct {
 type Counts struct {
 	// Received and Sent are datagrams. Refused are those of the received ones that were dropped: forged, damaged, replayed, or for a session that had ended or had to wait.
 	Received, Sent, Refused atomic.Uint64
+	// Relayed are those of the sent ones that another node had sealed.
+	Relayed atomic.Uint64
 	// Checks are those of clients. Repaired are the parcels of either direction that then took the stream.
 	Checks, Repaired atomic.Uint64
 	// Proved is the number of sessions now whose path has been proved.
@@ -49,32 +50,38 @@ type Counts struct {
 // Listen opens the UDP port that has the address and the number of a TCP listener. The pool, which has so many cores, reads and
 // writes it. The account holds what busy sessions keep of their answers.
 func Listen(tcp net.Addr, pool *rounds.Pool, cores int, account *ledger.Account) (*Hub, error) {
-	at := addressOf(tcp)
-	if !at.IsValid() {
+	return listen(addressOf(tcp), pool, cores, account, nodeRoom)
+}
+
+// listen asks for roomEach for each socket.
+func listen(at netip.AddrPort, pool *rounds.Pool, cores int, account *ledger.Account, roomEach int) (*Hub, error) {
+	if !at.IsValid() || !supported {
 		return nil, errors.ErrUnsupported
 	}
 	h := &Hub{account: account, at: at.Addr()}
 	h.sessions.init()
-	outlets := min(max(cores/2, 1), mostSockets)
-	for room := 0; len(h.inlets) < outlets || room < nodeRoom && len(h.inlets) < mostSockets; {
-		u, err := openUDP(at, h.sessions.mark, nodeRoom, true)
+	// With a pair of tasks for every two cores, any node can spend all its time here.
+	inlets := make([]*inlet, min(max(cores/2, 1), mostSockets))
+	for i, room := 0, 0; i < len(inlets) || room < nodeRoom && i < mostSockets; i++ {
+		u, err := openUDP(at, roomEach, true)
 		if err != nil {
 			h.Close()
 			return nil, err
 		}
-		in := &inlet{hub: h, udp: u}
-		in.task = pool.NewTask(in.read)
-		if in.unwatch, err = pool.WatchArrivals(u.fd, in.task.Wake); err != nil {
-			u.close()
+		u.filter(h.sessions.mark)
+		if h.sockets, room = append(h.sockets, u), room+u.room; i < len(inlets) {
+			in, out := &inlet{hub: h}, &outlet{hub: h, udp: u}
+			in.task, out.task = pool.NewTask(in.read), pool.NewTask(out.write)
+			inlets[i], h.outlets = in, append(h.outlets, out)
+		}
+	}
+	for i, u := range h.sockets {
+		unwatch, err := pool.WatchArrivals(u.fd, func() { inlets[i%len(inlets)].wake(i) })
+		if err != nil {
 			h.Close()
 			return nil, err
 		}
-		h.inlets, room = append(h.inlets, in), room+u.room
-	}
-	for _, in := range h.inlets[:outlets] {
-		out := &outlet{hub: h, udp: in.udp}
-		out.task = pool.NewTask(out.write)
-		h.outlets = append(h.outlets, out)
+		h.unwatch = append(h.unwatch, unwatch)
 	}
 	return h, nil
 }
@@ -84,9 +91,11 @@ func (h *Hub) Close() {
 	if h == nil {
 		return
 	}
-	for _, in := range h.inlets {
-		in.unwatch()
-		in.udp.close()
+	for _, unwatch := range h.unwatch {
+		unwatch()
+	}
+	for _, u := range h.sockets {
+		u.close()
 	}
 }
 
@@ -128,66 +137,4 @@ func (h *Hub) Relay(sealed []byte) {
 func (h *Hub) mayRelayTo(a *address) bool {
 	ip := a.addr()
 	return ip.IsGlobalUnicast() || ip.IsLoopback() && h.at.IsLoopback()
-}
-
-// inlet reads one of a hub's sockets.
-type inlet struct {
-	hub     *Hub
-	udp     *udp
-	task    *rounds.Task
-	unwatch func()
-	batch   batch
-}
-
-// batchesAtOnce bounds one run of an inlet.
-const batchesAtOnce = 4
-
-func (in *inlet) read(now time.Time) {
-	for range batchesAtOnce {
-		n := in.batch.receive(in.udp)
-		if n == 0 {
-			return
-		}
-		refused := in.deliver(n, now)
-		if in.hub.Counts.Received.Add(uint64(n)); refused > 0 {
-			in.hub.Counts.Refused.Add(uint64(refused))
-		}
-		if n < batchSize {
-			return
-		}
-		if refused > n/2 {
-			// Junk gets only the time that the round has left.
-			in.task.WakeLast()
-			return
-		}
-	}
-	in.task.Wake()
-}
-
-// deliver asks for memory in stages, since with thousands of clients no cache has any session.
-func (in *inlet) deliver(n int, now time.Time) (refused int) {
-	var sessions [batchSize]*Served
-	b := &in.batch
-	for i := range n {
-		if sessions[i] = in.hub.sessions.find(idOf(b.datagram(i))); sessions[i] != nil {
-			prefetch.Write(sessions[i])
-		}
-	}
-	for i, s := range sessions[:n] {
-		if s != nil && s.id != idOf(b.datagram(i)) {
-			sessions[i] = nil
-		}
-	}
-	for i, s := range sessions[:n] {
-		if i == 0 && s != nil {
-			s.prepareToTake()
-		}
-		if i+1 < n && sessions[i+1] != nil {
-			sessions[i+1].prepareToTake()
-		}
-		if s == nil || !s.take(b.datagram(i), b.sender(i), now) {
-			refused++
-		}
-	}
-	return refused
 }

@@ -50,7 +50,7 @@ func (o *outlet) write(time.Time) {
 	due, relayed := o.due, o.relayed
 	o.due, o.relayed, o.spareDue, o.spareRelayed = o.spareDue[:0], o.spareRelayed[:0], due, relayed
 	o.mu.Unlock()
-	o.addRelayed(relayed)
+	o.hub.Counts.Relayed.Add(o.addRelayed(relayed))
 	for i, s := range due {
 		if i+2 < len(due) {
 			prefetch.Write(due[i+2])
@@ -69,24 +69,24 @@ func (o *outlet) write(time.Time) {
 // A datagram for another node to send is its length, its address, and itself.
 const relayHeader = 2 + addressSize
 
-func (o *outlet) addRelayed(b []byte) {
+func (o *outlet) addRelayed(b []byte) (count uint64) {
 	for len(b) >= relayHeader {
 		size, to := int(binary.LittleEndian.Uint16(b)), addressIn(b[2:])
 		if b = b[relayHeader:]; size > min(len(b), maxDatagram) {
-			return
+			break
 		}
-		if o.isFull() {
+		if o.batch.isFull() {
 			o.flush()
 		}
 		if o.hub.mayRelayTo(&to) {
 			o.origins[o.batch.count] = Ticket{}
 			o.batch.add(o.udp, append(o.batch.next(), b[:size]...), &to, nil)
+			count++
 		}
 		b = b[size:]
 	}
+	return count
 }
-
-func (o *outlet) isFull() bool { return o.batch.count == batchSize }
 
 // seal adds a record to the batch, which is not full. It needs the session's lock.
 func (o *outlet) seal(s *Served, content []byte, to *address, origin Ticket) {

@@ -50,42 +50,52 @@ func (r *receipts) add(s serial) {
 	r.next, r.beyond = r.next+serial(run), r.beyond>>run
 }
 
-// parcel is one in an outbox: two bytes of length, its state, and the content of its records.
-type parcel []byte
+// state is that of a parcel in an outbox.
+type state byte
 
-const keptHeader = 3
-
-// The bits of a parcel's state.
 const (
 	// unsent waits for the node's round to end. More frames may join it.
-	unsent = 1 << iota
+	unsent state = 1 << iota
 	// held must not leave this node yet, though another may send it.
 	held
 	// wanted is held, and a check has shown that the client lacks it.
 	wanted
 	// relayed was left to another node.
 	relayed
+	// reclaimed was, and is sent by this one too. No frame may join it, since the client may have it already.
+	reclaimed
 	// streamed has gone on the stream, and so cannot be lost.
 	streamed
 	// void goes without its frames.
 	void
 )
 
-func (p parcel) is(state byte) bool { return p[2]&state != 0 }
-func (p parcel) set(state byte)     { p[2] |= state }
-func (p parcel) unset(state byte)   { p[2] &^= state }
-func (p parcel) serial() serial     { return serial(binary.LittleEndian.Uint32(p[keptHeader+1:])) }
+func (s *state) is(some state) bool { return *s&some != 0 }
+func (s *state) set(some state)     { *s |= some }
+func (s *state) unset(some state)   { *s &^= some }
+
+// parcel is one in an outbox.
+type parcel struct {
+	*state
+	// kept is two bytes of length, four for the owner's note of the time, and the content of the parcel's records.
+	kept []byte
+}
+
+const keptHeader = 2 + 4
+
+func (p parcel) serial() serial { return serial(binary.LittleEndian.Uint32(p.kept[keptHeader+1:])) }
+func (p parcel) stamp() []byte  { return p.kept[2:keptHeader] }
 
 func (p parcel) frames() []byte {
 	if p.is(void) {
 		return nil
 	}
-	return p[keptHeader+parcelHeader:]
+	return p.kept[keptHeader+parcelHeader:]
 }
 
 func (p parcel) content(got receipts) []byte {
-	binary.LittleEndian.PutUint32(p[keptHeader+5:], uint32(got.next))
-	return p[keptHeader:]
+	binary.LittleEndian.PutUint32(p.kept[keptHeader+5:], uint32(got.next))
+	return p.kept[keptHeader:]
 }
 
 // outbox keeps the parcels from first up to next, one after the other.
@@ -94,6 +104,8 @@ type outbox struct {
 	first, next serial
 	// last is where the newest begins.
 	last int
+	// states lie apart, so that most acknowledgements and releases need not fetch the bytes.
+	states [mostKept]state
 	// borrowed is the buffer of bytes while they are more than ownBytes. lease, which may be nil, holds it.
 	borrowed *buffer.Buffer
 	account  *ledger.Account
@@ -102,47 +114,53 @@ type outbox struct {
 
 func (o *outbox) count() int { return int(o.next - o.first) }
 
-func (o *outbox) at(start int) parcel {
-	return o.bytes[start : start+int(binary.LittleEndian.Uint16(o.bytes[start:]))]
+// stateOf returns nil for a parcel that has been acknowledged.
+func (o *outbox) stateOf(s serial) *state {
+	if s-o.first >= o.next-o.first {
+		return nil
+	}
+	return &o.states[s%mostKept]
 }
+
+func (o *outbox) sizeAt(start int) int { return int(binary.LittleEndian.Uint16(o.bytes[start:])) }
 
 func (o *outbox) all() iter.Seq[parcel] {
 	return func(yield func(parcel) bool) {
-		for start := 0; start < len(o.bytes) && yield(o.at(start)); {
-			start += len(o.at(start))
+		for start, s := 0, o.first; s != o.next && yield(parcel{o.stateOf(s), o.bytes[start : start+o.sizeAt(start)]}); s++ {
+			start += o.sizeAt(start)
 		}
 	}
 }
 
-// find returns nil for a parcel that has been acknowledged.
-func (o *outbox) find(s serial) parcel {
+func (o *outbox) find(s serial) (_ parcel, kept bool) {
 	for p := range o.all() {
 		if p.serial() == s {
-			return p
+			return p, true
 		}
 	}
-	return nil
+	return parcel{}, false
 }
 
 // begin adds a parcel with no frames, if there is room for so many bytes of them. The caller appends those to bytes, and calls end.
-func (o *outbox) begin(frames int, state byte) bool {
+func (o *outbox) begin(frames int, first state) bool {
 	if frames > MaxFrames || o.count() == mostKept || !o.makeRoom(keptHeader+parcelHeader+frames) {
 		return false
 	}
-	o.last = len(o.bytes)
-	o.bytes = append(binary.LittleEndian.AppendUint32(append(o.bytes, 0, 0, state, kindParcel), uint32(o.next)), 0, 0, 0, 0)
+	o.last, o.states[o.next%mostKept] = len(o.bytes), first
+	o.bytes = append(binary.LittleEndian.AppendUint32(append(o.bytes, 0, 0, 0, 0, 0, 0, kindParcel), uint32(o.next)), 0, 0, 0, 0)
 	o.next++
 	return true
 }
 
-// reopen is begin for the newest parcel, if that is unsent.
+// reopen is begin for the newest parcel, if that is unsent and nothing else.
 func (o *outbox) reopen(frames int) bool {
-	return len(o.bytes) > 0 && o.at(o.last)[2] == unsent && len(o.at(o.last).frames())+frames <= MaxFrames && o.makeRoom(frames)
+	return o.count() > 0 && *o.stateOf(o.next - 1) == unsent &&
+		len(o.bytes)-o.last+frames <= keptHeader+parcelHeader+MaxFrames && o.makeRoom(frames)
 }
 
 func (o *outbox) end() parcel {
 	binary.LittleEndian.PutUint16(o.bytes[o.last:], uint16(len(o.bytes)-o.last))
-	return o.bytes[o.last:]
+	return parcel{o.stateOf(o.next - 1), o.bytes[o.last:]}
 }
 
 func (o *outbox) makeRoom(more int) bool {
@@ -177,16 +195,20 @@ func (o *outbox) acknowledge(next serial) (byRelay int) {
 	if !o.first.before(next) {
 		return 0
 	}
-	start := 0
-	for ; o.first != next; o.first++ {
-		p := o.at(start)
-		if start += len(p); p.is(relayed) && !p.is(streamed) {
+	for s := o.first; s != next; s++ {
+		if *o.stateOf(s)&(relayed|reclaimed|streamed) == relayed {
 			byRelay++
 		}
 	}
-	if o.bytes, o.last = o.bytes[:copy(o.bytes, o.bytes[start:])], o.last-start; len(o.bytes) == 0 {
+	if next == o.next {
 		o.clear()
+		return byRelay
 	}
+	start := 0
+	for ; o.first != next; o.first++ {
+		start += o.sizeAt(start)
+	}
+	o.bytes, o.last = o.bytes[:copy(o.bytes, o.bytes[start:])], o.last-start
 	return byRelay
 }
 

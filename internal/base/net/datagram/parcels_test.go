@@ -26,6 +26,7 @@ func (c *counter) SendControl([]byte) {}
 func (c *counter) Fail(err error)     { c.failure = err }
 func (c *counter) Admits() bool       { return true }
 func (c *counter) Prefetch()          {}
+func (c *counter) PrefetchMore()      {}
 
 func TestAnOutboxKeepsWhatItsReceiverLacks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -51,7 +52,7 @@ func TestAnOutboxKeepsWhatItsReceiverLacks(t *testing.T) {
 			"acknowledge": func(*rapid.T) { o.acknowledge(got.next) },
 			"": func(t *rapid.T) {
 				for s, size := range lacking {
-					if p := o.find(s); p == nil || len(p.frames()) != size || len(o.bytes) > mostKeptBytes {
+					if p, kept := o.find(s); !kept || len(p.frames()) != size || len(o.bytes) > mostKeptBytes {
 						t.Fatalf("parcel %d of %d bytes is %v", s, size, p)
 					}
 				}

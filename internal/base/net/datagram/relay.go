@@ -88,19 +88,17 @@ func (s *Served) Entrust(b []byte, shard cluster.ShardID, body []byte) ([]byte, 
 func (t Ticket) Release() { t.settle(0) }
 
 // Reclaim says that it may arrive, and that this node is to send it. The client gets it only once.
-func (t Ticket) Reclaim() { t.settle(unsent) }
+func (t Ticket) Reclaim() { t.settle(reclaimed | unsent) }
 
 // Void says that this node is never to send it.
 func (t Ticket) Void() { t.settle(void | wanted) }
 
-func (t Ticket) settle(state byte) {
+func (t Ticket) settle(outcome state) {
 	s, byStream := t.session, false
 	s.mu.Lock()
-	if p := s.outbox.find(t.serial); p != nil {
+	if p := s.outbox.stateOf(t.serial); p != nil {
 		p.unset(held)
-		if p.set(state); state != 0 {
-			p.unset(relayed)
-		}
+		p.set(outcome)
 		if byStream = p.is(wanted) || p.is(unsent) && !s.path.Sends(); byStream {
 			p.unset(unsent)
 		} else if p.is(unsent) {

@@ -99,3 +99,21 @@ func TestNothingIsEntrustedWhereOtherNodesDoNotReach(t *testing.T) {
 		t.Error("an answer through a NAT was entrusted")
 	}
 }
+
+func TestNoFrameJoinsAnAnswerThatAnotherNodeHasSent(t *testing.T) {
+	c, head, tail := entrusting(t)
+	sealed, ticket := c.callAndEntrust(t)
+	c.send(8)
+	await(t, "both calls have come", func() bool { return c.far.count(1) == 1 })
+	tail.hub.Relay(sealed)
+	await(t, "the first answer has come", func() bool { return c.count(0) == 1 })
+	// The outlet is not to run between the two.
+	c.far.session.mu.Lock()
+	c.far.session.due = true
+	c.far.session.mu.Unlock()
+	ticket.Reclaim()
+	c.far.answer(bodyOf(1, 8))
+	head.hub.outlets[0].add(c.far.session)
+	c.awaitAnswers(t, false)
+	c.expectAllOnce(t)
+}

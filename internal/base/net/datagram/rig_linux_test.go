@@ -20,7 +20,11 @@ import (
 	"example.com/catena/internal/base/protocol/cluster"
 )
 
-const patience = time.Minute
+const (
+	patience = time.Minute
+	// smallRoom is what a socket can have where net.core.rmem_max is 212,992.
+	smallRoom = 2 * 212_992
+)
 
 func check(t testing.TB, err error) {
 	t.Helper()
@@ -103,6 +107,7 @@ func (s *side) write(shard cluster.ShardID, body []byte) {
 func (s *side) SendControl(body []byte) { s.write(ControlShard, body) }
 func (s *side) Admits() bool            { return !s.refuses.Load() }
 func (s *side) Prefetch()               {}
+func (s *side) PrefetchMore()           {}
 
 func (s *side) Fail(err error) {
 	s.mu.Lock()
@@ -160,7 +165,7 @@ func secured(t *testing.T) *transport.Network {
 	return local.Network(transport.Node)
 }
 
-func startNode(t *testing.T, network *transport.Network, listen string) *node {
+func startNode(t *testing.T, network *transport.Network, at string) *node {
 	pool, err := rounds.Start(2)
 	check(t, err)
 	t.Cleanup(pool.Close)
@@ -168,10 +173,10 @@ func startNode(t *testing.T, network *transport.Network, listen string) *node {
 	var port net.Listener
 	// Another program may have the UDP port of a free one of TCP.
 	await(t, "a port is free", func() bool {
-		if port, err = network.Listen(listen); err != nil {
+		if port, err = network.Listen(at); err != nil {
 			t.Skipf("this machine has no such address: %v", err)
 		}
-		if n.hub, err = Listen(port.Addr(), pool, 4, &n.memory.Reads); err != nil {
+		if n.hub, err = listen(addressOf(port.Addr()), pool, 4, &n.memory.Reads, smallRoom); err != nil {
 			_ = port.Close()
 		}
 		return err == nil

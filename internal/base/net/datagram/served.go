@@ -17,8 +17,9 @@ type Gate interface {
 	Owner
 	// Admits reports whether it takes more frames now. A parcel that it does not comes again on the stream.
 	Admits() bool
-	// Prefetch asks for what Admits and Receive need.
+	// Prefetch asks for the gate's own memory, and PrefetchMore for what else Admits and Receive need.
 	Prefetch()
+	PrefetchMore()
 }
 
 // Served is the node's end of a session. Any goroutine may call its methods. A nil one takes no frames.
@@ -140,7 +141,7 @@ func (s *Served) write(o *outlet) (done bool) {
 
 func (s *Served) sealLocked(o *outlet) (done bool) {
 	if s.owesEcho {
-		if o.isFull() {
+		if o.batch.isFull() {
 			return false
 		}
 		content := make([]byte, maxDatagram-recordOverhead)
@@ -150,7 +151,7 @@ func (s *Served) sealLocked(o *outlet) (done bool) {
 	}
 	for p := range s.outbox.all() {
 		if p.is(unsent) {
-			if o.isFull() {
+			if o.batch.isFull() {
 				return false
 			}
 			p.unset(unsent)
@@ -169,7 +170,7 @@ func (s *Served) reportLocked() []byte {
 		case p.is(held):
 			p.set(wanted)
 		default:
-			missed = missed || p.is(relayed)
+			missed = missed || p.is(relayed) && !p.is(reclaimed)
 			report, repaired = p.appendStreamed(report), repaired+1
 		}
 	}
@@ -234,7 +235,7 @@ func (s *Served) prepareToTake() {
 		s.opener.prefetch()
 		s.reading.Unlock()
 	}
-	s.gate.Prefetch()
+	s.gate.PrefetchMore()
 }
 
 // take reports whether a record has passed.

@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -20,6 +21,9 @@ const (
 	// a row are too much, and in the long run one call in ten. A socket that overflows in a stall is only one.
 	lossWeight  = 10
 	mostTrouble = 25
+	// A parcel that is found missing after this long ends the stream instead. Its calls have most likely been given up,
+	// and their callers would not expect them to run now. Any that still wait are sent again, as after any such end.
+	longestRepair = 2 * time.Second
 )
 
 // Session is the client's end. Any goroutine may call its methods. A nil one takes no frames.
@@ -41,6 +45,14 @@ type Session struct {
 	prober          *time.Timer
 	probeWait, rest time.Duration
 }
+
+var (
+	errLongLost = errors.New("a datagram was lost long ago")
+	started     = time.Now()
+)
+
+// millis wraps around.
+func millis() uint32 { return uint32(time.Since(started).Milliseconds()) }
 
 var idleRecords = sync.Pool{New: func() any { return new([maxDatagram]byte) }}
 
@@ -67,6 +79,7 @@ func (s *Session) Send(frames []byte) bool {
 	room := idleRecords.Get().(*[maxDatagram]byte)
 	defer idleRecords.Put(room)
 	p := s.outbox.end()
+	binary.LittleEndian.PutUint32(p.stamp(), millis())
 	number, record := p.serial(), s.sealer.seal(room[:0], p.content(s.got))
 	s.unchecked = true
 	s.mu.Unlock()
@@ -151,14 +164,17 @@ func (s *Session) takeReport(node receipts, parcels []byte) error {
 	repair := []byte{controlRepair}
 	for p := range s.outbox.all() {
 		if !node.has(p.serial()) && !p.is(streamed) {
-			repair = p.appendStreamed(repair)
+			if repair = p.appendStreamed(repair); int64(millis()-binary.LittleEndian.Uint32(p.stamp())) > longestRepair.Milliseconds() {
+				err = errLongLost
+			}
 		}
 	}
-	if s.checking = false; lostAnswers > 0 || len(repair) > 1 {
+	// After a failure no check may follow, since the node would then ask for nothing.
+	if s.checking = err != nil; lostAnswers > 0 || len(repair) > 1 {
 		s.troubleLocked()
 	}
 	s.mu.Unlock()
-	if len(repair) > 1 {
+	if err == nil && len(repair) > 1 {
 		s.owner.SendControl(repair)
 	}
 	return err

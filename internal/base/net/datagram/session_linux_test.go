@@ -2,12 +2,15 @@ package datagram
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"example.com/catena/internal/base/net/transport"
 )
@@ -352,5 +355,55 @@ func TestWithTLSNoSecretIsSent(t *testing.T) {
 	defer conn.Close()
 	if grant := grantIn(transport.Granted(conn)); len(grant) != idSize {
 		t.Errorf("the grant has %d bytes", len(grant))
+	}
+}
+
+func TestACallThatWasLostLongAgoEndsTheStreamAndNeverArrives(t *testing.T) {
+	c, m := behindMiddle(t, plainNode(t))
+	m.set(func(bool, []byte) [][]byte { return nil })
+	c.send(8)
+	time.Sleep(longestRepair + 10*time.Millisecond)
+	await(t, "the stream is to end", func() bool {
+		c.session.Check()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return errors.Is(c.failure, errLongLost)
+	})
+	c.send(8)
+	if await(t, "a later call is answered", func() bool { return c.count(1) == 1 }); c.far.count(0) > 0 {
+		t.Error("the lost call has arrived")
+	}
+}
+
+func TestSocketsThatOverflowLoseNoCall(t *testing.T) {
+	n := plainNode(t)
+	var clients []*client
+	for range 40 {
+		clients = append(clients, n.connect(t, n.address))
+		clients[len(clients)-1].awaitProof(t)
+	}
+	for _, u := range n.hub.sockets {
+		check(t, unix.SetsockoptInt(u.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 4<<10))
+		u.open.Lock()
+	}
+	for _, c := range clients {
+		for range 30 {
+			c.send(200)
+		}
+	}
+	for _, u := range n.hub.sockets {
+		u.open.Unlock()
+	}
+	for _, c := range clients {
+		c.session.Check()
+	}
+	for _, c := range clients {
+		c.awaitAnswers(t, true)
+		if c.expectAllOnce(t); !c.usable() {
+			t.Error("one overflow has ended the use of datagrams")
+		}
+	}
+	if n.hub.Counts.Repaired.Load() == 0 {
+		t.Error("no socket overflowed")
 	}
 }

@@ -19,6 +19,8 @@ const (
 	clientRoom = 2 << 20
 )
 
+func (b *batch) isFull() bool { return b.count == batchSize }
+
 // Socket is a client's end of all its sessions. It has a port for each family of addresses that it has needed.
 type Socket struct {
 	sessions table[Session]
@@ -98,7 +100,7 @@ func (s *Socket) portFor(node netip.Addr, stream net.Conn) *port {
 	if s.closed || s.ports[family] != nil {
 		return s.ports[family]
 	}
-	u, err := openUDP(netip.AddrPortFrom(anywhere, 0), s.sessions.mark, clientRoom, false)
+	u, err := openUDP(netip.AddrPortFrom(anywhere, 0), clientRoom, false)
 	if err != nil {
 		return nil
 	}
@@ -152,7 +154,9 @@ func (p *port) read(now time.Time) int {
 	b := idleBatches.Get().(*batch)
 	defer idleBatches.Put(b)
 	var sessions [batchSize]*Session
-	n := b.receive(p.udp)
+	b.empty()
+	b.receive(p.udp)
+	n := b.count
 	for i := range n {
 		if sessions[i] = p.sessions.find(idOf(b.datagram(i))); sessions[i] != nil {
 			prefetch.Write(sessions[i])

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"crypto/fips140"
 	"errors"
 	"math"
 	"net/netip"
@@ -11,7 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const supported = true
+// supported is false where the standard library refuses nonces that it has not drawn itself.
+var supported = !fips140.Enforced()
 
 // udp is a socket that never blocks, so its calls do not tell the scheduler.
 type udp struct {
@@ -25,9 +27,9 @@ type udp struct {
 	room int
 }
 
-// openUDP binds a socket that takes only datagrams which start with mark, and never fragments one.
+// openUDP binds a socket that never fragments a datagram.
 // An unspecified address of IPv6 takes IPv4 too. Sockets that are shared divide a port's senders among them.
-func openUDP(at netip.AddrPort, mark uint32, room int, shared bool) (*udp, error) {
+func openUDP(at netip.AddrPort, room int, shared bool) (*udp, error) {
 	u := &udp{six: !at.Addr().Is4()}
 	family, name := unix.AF_INET6, unix.Sockaddr(&unix.SockaddrInet6{Port: int(at.Port()), Addr: at.Addr().As16()})
 	if !u.six {
@@ -48,7 +50,6 @@ func openUDP(at netip.AddrPort, mark uint32, room int, shared bool) (*udp, error
 	if shared {
 		set(unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 	}
-	u.filter(mark)
 	if err == nil {
 		err = unix.Bind(u.fd, name)
 	}
@@ -68,7 +69,7 @@ func openUDP(at netip.AddrPort, mark uint32, room int, shared bool) (*udp, error
 	return u, nil
 }
 
-// filter keeps junk from taking the socket's room, or any time of the process.
+// filter has the kernel drop the datagrams that do not start with mark. So junk takes none of the socket's room, and no time of the process.
 func (u *udp) filter(mark uint32) {
 	const udpHeader = 8
 	program := []unix.SockFilter{
@@ -203,16 +204,21 @@ func (b *batch) call(trap uintptr, u *udp, first, count int) (done int, _ unix.E
 	return int(n), 0
 }
 
-// receive returns how many have come. If that is less than batchSize, the socket has no more.
-func (b *batch) receive(u *udp) int {
+// empty readies the batch to receive.
+func (b *batch) empty() {
 	if b.parts[0].Base == nil {
 		b.count = batchSize
 	}
 	for i := range b.count {
 		b.point(i, i*stride, maxDatagram, unix.SizeofSockaddrInet6)
 	}
-	b.count, _ = b.call(unix.SYS_RECVMMSG, u, 0, batchSize)
-	return b.count
+	b.count = 0
+}
+
+// receive adds to a batch that is not full. If it is not full afterwards, the socket has no more.
+func (b *batch) receive(u *udp) {
+	n, _ := b.call(unix.SYS_RECVMMSG, u, b.count, batchSize-b.count)
+	b.count += n
 }
 
 // datagram returns one that has come. One that was too long has been cut, and fails its check.

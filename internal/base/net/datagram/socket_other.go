@@ -15,8 +15,9 @@ type udp struct {
 	port     uint16
 }
 
-func openUDP(netip.AddrPort, uint32, int, bool) (*udp, error) { return nil, errors.ErrUnsupported }
+func openUDP(netip.AddrPort, int, bool) (*udp, error) { return nil, errors.ErrUnsupported }
 
+func (*udp) filter(uint32)                 {}
 func (*udp) close()                        {}
 func (*udp) hasUnread() bool               { return false }
 func (*udp) follow(func()) (func(), error) { return nil, errors.ErrUnsupported }
@@ -24,7 +25,8 @@ func (*udp) sendTo([]byte, *address) bool  { return false }
 
 type batch struct{ count int }
 
-func (*batch) receive(*udp) int                      { return 0 }
+func (*batch) empty()                                {}
+func (*batch) receive(*udp)                          {}
 func (*batch) datagram(int) []byte                   { return nil }
 func (*batch) sender(int) address                    { return address{} }
 func (*batch) next() []byte                          { return nil }

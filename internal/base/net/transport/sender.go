@@ -226,6 +226,9 @@ func (s *Sender) tryWrite() bool {
 // Backlog is the number of bytes that have not been written yet.
 func (s *Sender) Backlog() int { return int(s.backlog.Load()) }
 
+// PrefetchBacklog asks for what Backlog reads.
+func (s *Sender) PrefetchBacklog() { prefetch.Read(&s.backlog) }
+
 // Discard drops the queued frames.
 func (s *Sender) Discard() {
 	if queued := s.take(); queued != nil {
