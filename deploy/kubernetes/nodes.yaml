@@ -9,6 +9,7 @@ spec:
   selector: {app.kubernetes.io/name: catena, app.kubernetes.io/component: node}
   ports:
     - {name: catena, port: 7400}
+    - {name: datagrams, port: 7400, protocol: UDP}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -79,6 +80,7 @@ spec:
             - {name: CATENA_TLS_KEY, value: /etc/catena/tls.key}
           ports:
             - {name: catena, containerPort: 7400}
+            - {name: datagrams, containerPort: 7400, protocol: UDP}
           # This keeps a new pod unready, and so an update or a drain waiting, until the next process can be stopped.
           # The pod serves meanwhile, and is never killed for waiting.
           startupProbe:
