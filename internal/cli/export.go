@@ -106,7 +106,7 @@ type importCommand struct {
 	// With Merge or plain keys, Overwrite also skips the comparison, which is a third of the time. It is off because an old export would then undo
 	// half of each later trade. Turn it on for keys that nobody has changed since. See journal/import.md.
 	Overwrite bool `env:"-" help:"Replace the values of keys that exist. Without it, a key with another value stops the import."`
-	Merge     bool `env:"-" help:"Add an export to partitions that have changed, or have applied the same request IDs. An item or a payment can then exist twice."`
+	Merge     bool `env:"-" help:"Add an export to a cluster or partition that is in use, or has applied the same request IDs. An item or a payment can then exist twice."`
 
 	clusterFlags `embed:""`
 }
@@ -130,7 +130,7 @@ func (c *importCommand) Run(ctx context.Context, console *Console) error {
 		})
 		if _, bad := errors.AsType[*jsonl.LineError](err); bad {
 			return invalid(err)
-		} else if _, clash := errors.AsType[*jsonl.ClashError](err); clash || errors.Is(err, jsonl.ErrWouldDouble) {
+		} else if jsonl.IsRefusal(err) {
 			return codedError{err, exitRefused}
 		} else if errors.Is(err, jsonl.ErrUnfinished) && errors.Is(err, catena.ErrRetryable) {
 			// Nothing happened to the last commit, but others may have been applied.

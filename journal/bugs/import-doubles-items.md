@@ -10,6 +10,6 @@ Area: backups and archives. State: fixed.
 
 The first fix guessed the history from the keys, and a second model tester broke it: by a trade between the check and the store, and by selling a key that was alone in its batch. `--overwrite` also still gave spent gold back. Now [an import claims its partitions, and knows what it has stored](../import-claims.md).
 
-**Test:** `TestAnImportRefusesWhatWouldExistTwice` and `TestAnImportStoresEachKeyOnceBesideTrades`. What is left is marked in `TestAnImportRefusesAPartitionThatWasEmptiedLongAgo`.
+**Test:** `TestAnImportRefusesWhatWouldExistTwice` and `TestAnImportStoresEachKeyOnceBesideTrades`. [More ways](import-still-doubles.md) were found later, and changed the rule again.
 
 **Cost:** up to three cuts with a scan of the target's IDs, and about 50 bytes of memory for each named ID. The target keeps a named ID for each partition and each batch. An export needs `--merge` for any partition that is in use, even if no key is in both.

@@ -1,8 +1,8 @@
 # More ways in which an import doubles, or is refused
 
-Area: backups and archives. State: open.
+Area: backups and archives. State: fixed, but for a retry that leaves no key and no ID. The two refusals stay.
 
-**Found by** a model tester of the import's claims. The causes were only read, and none has a test yet.
+**Found by** a model tester of the import's claims.
 
 | How it showed | Cause | In 0.8.0 |
 |---|---|---|
@@ -15,4 +15,8 @@ Area: backups and archives. State: open.
 
 The tester also read that an import which fails while it claims says "nothing was imported", and leaves its claims.
 
-Nothing was tried, for lack of time. The claims stay, since the doubled items that they stop needed no fault.
+**Fix.** [An export goes only into a new place](../import-claims.md), which is looked at again once it has the IDs. An export always has a line for an ID. An import succeeds only if it has stored each key or found it there, and a failed claim counts as unfinished.
+
+The two refusals now follow from the rule, and say so: after a loss or an undone import, the cluster cannot show that the keys never left. Both take `--merge`.
+
+**Tests,** each of which failed before: `TestARetryBetweenTwoRunsOfAnImportDoesNotPayTwice`, `TestAnExportOfKeysWithNoIDIsStillAnExport`, `TestAnImportDoesNotRefillALostPartition`, `TestAnImportRefusesAPartitionThatWasEmptiedLongAgo` and `TestAFinishedImportSucceedsAgainOnlyWhileItsKeysAreThere`.

@@ -1,6 +1,6 @@
 # A newer export beside an older one doubles an item
 
-Area: backups and archives. State: open.
+Area: backups and archives. State: fixed.
 
 **Found by** a model tester of the import's claims.
 
@@ -8,8 +8,8 @@ Area: backups and archives. State: open.
 
 **Cause.** A partition in use had to have all the export's keys, but could have more.
 
-**Fix, in part.** If the import fills any new partition, those in use may have no key that the export lacks. No tester has seen this change.
+**A fix that failed.** If the import filled any new partition, those in use could have no key that the export lacked. But it knew only the partitions of which the export had a key, so it missed a shop that had sold its last.
 
-**Still open.** The import knows only the partitions of which the export has a key, so it misses a shop that has sold its last. This check has now been broken twice. The simple rule would be that a whole export goes only into a cluster with no history, or into one that the same export has claimed.
+**Fix.** [An export goes only into a new cluster](../import-claims.md), or into one that the same export has claimed.
 
-**Test.** `TestANewerExportDoesNotGoBesideAnOlderOne`, whose second case is marked.
+**Test.** `TestANewerExportDoesNotGoBesideAnOlderOne`.

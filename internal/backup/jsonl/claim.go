@@ -2,6 +2,7 @@ package jsonl
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -10,18 +11,37 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/catena"
-	"example.com/catena/internal/base/parallel"
+	"example.com/catena/internal/backup/control"
 	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/storage/store/record"
 )
 
-// The import of an export commits under named IDs of its own, which stay for good. The first claims an empty partition
-// for one input, and each later one stands for a batch. So however often the import runs, and whatever has been traded
-// meanwhile, each key is stored once. The IDs speak of this partition alone, and no export carries them.
+// The import of an export commits under named IDs of its own, which stay for good. The first claims a new place for one input,
+// the second says that the place was still empty once it had the input's IDs, each later one stands for a batch, and the last ends the import.
+// So however often the import runs, and whatever has been traded meanwhile, each key is stored once. No export carries those IDs.
 
 // claimName begins the names of all those IDs. Clusters have it stored.
 const claimName = "catena-import-7c1e9b52"
 
 func isOwnID(name []byte) bool { return bytes.HasPrefix(name, []byte(claimName)) }
+
+// exportMark is the line for an export that has no other ID, and would look like plain keys. No import stores it.
+func exportMark(partition []byte) *record.Row {
+	verdict := record.AppendVerdict(nil, &wire.Request{Kind: wire.KindResolve}, &wire.Outcome{Status: wire.Refused, Reason: wire.ReasonCancelled})
+	return &record.Row{Kind: record.NamedIDRow, Partition: partition, Name: []byte(claimName + "/export"), Value: wire.Value{Kind: wire.Bytes, Bytes: verdict}}
+}
+
+// stage is how far the import of this input has come in its place.
+type stage byte
+
+const (
+	unclaimed stage = iota
+	// claimed may have some of the IDs, so a client's retry can still run there.
+	claimed
+	storing
+	// finished stores nothing again, even if the ID of a batch has been erased or undone.
+	finished
+)
 
 // inputHash stands for the lines of keys and for how they fall into batches, so that a batch's number always means the same keys.
 type inputHash struct {
@@ -49,43 +69,63 @@ func (h *inputHash) note(r row) {
 
 func (h *inputHash) finish() { h.text = fmt.Sprintf("%x", h.hasher.Sum128().Bytes()) }
 
-// claim replays for this input, and fails for any other, since the hash is in its body. The zero digest is that of no keys.
-func (m *importer) claim(ctx context.Context, partition string) error {
-	txn := catena.NewTxn(partition).WithID(catena.NamedID(claimName))
-	txn.Guard(catena.RangeUnchanged(catena.Range{}, catena.Digest{})).Require(catena.Absent(m.hash.text))
-	_, err := m.commitOwn(ctx, partition, txn)
-	return err
-}
+// home is the partition of the claim. Two imports into one cluster must meet there.
+func (m *importer) home() string { return cmp.Or(m.copy, anyPartition) }
 
-// claimUnused comes before the IDs are stored, which a second run would otherwise take for a history.
-func (m *importer) claimUnused(ctx context.Context) error {
-	var partitions []string
-	for partition, h := range m.histories {
-		if h == unused {
-			partitions, m.histories[partition] = append(partitions, partition), claimed
+// These steps of an import stand beside the numbers of its batches.
+const firstStep, lastStep = "begun", "finished"
+
+func (m *importer) nameOf(step string) string { return claimName + "/" + m.hash.text + "/" + step }
+
+// findStage stores nothing. It returns errNotNew if another input has the claim.
+func (m *importer) findStage(ctx context.Context) (found stage, _ error) {
+	stages := map[string]stage{claimName: claimed, m.nameOf(firstStep): storing, m.nameOf(lastStep): finished}
+	err := m.eachID(ctx, m.home(), claimName, func(id *record.Row) {
+		if isRun(id) {
+			found = max(found, stages[string(id.Name)])
 		}
+	})
+	if err == nil && found == claimed {
+		err = m.claim(ctx)
 	}
-	return parallel.Do(ctx, len(partitions), callsAtOnce, func(ctx context.Context, i int) error { return m.claim(ctx, partitions[i]) })
+	return found, err
 }
 
-func (m *importer) storeClaimed(ctx context.Context, b *batch) error {
-	if m.histories[b.partition] != claimed {
-		return nil
+// claim replays for this input, and fails for any other, since the hash is in its body. The zero digest is that of no keys.
+// It comes before the IDs are stored, which a second run would otherwise take for a history.
+func (m *importer) claim(ctx context.Context) error {
+	txn := catena.NewTxn(m.home()).WithID(catena.NamedID(claimName))
+	_, err := m.commitOwn(ctx, txn.Guard(catena.RangeUnchanged(catena.Range{}, catena.Digest{})).Require(catena.Absent(m.hash.text)))
+	return err
+}
+
+// beginStoring comes once the place has all the IDs. A retry may have run before, and none can from now on.
+func (m *importer) beginStoring(ctx context.Context) error {
+	if err := m.withCut(ctx, m.copy, func(cut *control.Cut) error { return m.checkEmpty(ctx, cut) }); err != nil {
+		return err
 	}
-	id := catena.NamedID(fmt.Sprintf("%s/%s/%d", claimName, m.hash.text, b.number))
-	result, err := m.commitOwn(ctx, b.partition, txnOf(b.partition, b.rows, false).WithID(id))
-	if result.Replay {
-		m.replayed.Add(int64(len(b.rows)))
+	return m.noteStep(ctx, firstStep)
+}
+
+func (m *importer) noteStep(ctx context.Context, step string) error {
+	_, err := m.commitOwn(ctx, catena.NewTxn(m.home()).WithID(catena.NamedID(m.nameOf(step))).Require(catena.Absent(m.hash.text)))
+	return err
+}
+
+func (m *importer) storeOnce(ctx context.Context, b *batch) error {
+	result, err := m.commitOwn(ctx, txnOf(b.partition, b.rows, false).WithID(catena.NamedID(m.nameOf(fmt.Sprint(b.number)))))
+	if err == nil && result.Replay {
+		return m.noteDifferences(ctx, b)
 	}
 	return err
 }
 
-func (m *importer) commitOwn(ctx context.Context, partition string, txn *catena.Txn) (catena.Result, error) {
+func (m *importer) commitOwn(ctx context.Context, txn *catena.Txn) (catena.Result, error) {
 	result, err := m.client.Commit(ctx, txn)
 	if e, ok := errors.AsType[*catena.Error](err); ok {
 		switch e.Reason {
 		case catena.ReasonIDReused, catena.ReasonRangeChanged, catena.ReasonExists:
-			err = errHasHistory(fmt.Sprintf("the partition %.64q, which another writer has used meanwhile", partition))
+			err = m.notNew("has been used by another import or writer")
 		}
 	}
 	return result, err

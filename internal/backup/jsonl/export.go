@@ -119,6 +119,9 @@ func ExportCut(ctx context.Context, c *control.Cluster, cut *control.Cut, out io
 	if partition == "" {
 		lines.addWhole(all)
 	}
+	if o.IDs && lines.lines > 0 && !lines.hasID {
+		lines.addLine(exportMark([]byte(lines.first)))
+	}
 	return keys.Load(), lines.finish()
 }
 
@@ -162,6 +165,7 @@ type lineWriter struct {
 	bookended  bool
 	lines      int64
 	idRemnants int64
+	hasID      bool
 	pending    []byte
 	// edge is the oldest time of an expiring ID that the shard remembers, and window is for how long it does.
 	edge   ids.Millis
@@ -215,6 +219,7 @@ func (w *lineWriter) addLine(r *record.Row) {
 		w.first = string(r.Partition)
 	}
 	w.pending = appendFields(w.pending, r)
+	w.hasID = w.hasID || r.Kind == record.NamedIDRow
 	if w.lines++; r.Kind == record.NamedIDRow && r.IsFence() {
 		w.idRemnants++
 	}

@@ -26,7 +26,7 @@ type ImportOptions struct {
 	Into string
 	// Overwrite lets a line replace another value. Without it that is a *ClashError.
 	Overwrite bool
-	// Merge lets an export into partitions that have a history of their own. Without it that is ErrWouldDouble.
+	// Merge lets an export's keys into a place that is not new. Without it that is ErrWouldDouble.
 	Merge bool
 	// These two are called if the input has IDs, the first before anything is stored.
 	MayEditIDs func(needs release.Level) error
@@ -41,7 +41,8 @@ type ImportOptions struct {
 // keys. It reads its input up to four times: to check it, to compare it with
 // the cluster, to store its IDs and to store its keys.
 func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, o ImportOptions) (int64, error) {
-	m := &importer{ImportOptions: o, client: client, in: in, repeats: newRepeats(), hash: newInputHash(), histories: map[string]history{}, needs: release.Lowest, bounds: bounds{firstGuest: ids.Never}}
+	m := &importer{ImportOptions: o, client: client, in: in, repeats: newRepeats(), hash: newInputHash(), needs: release.Lowest, bounds: bounds{firstGuest: ids.Never}}
+	m.differences.byPartition = map[string]string{}
 	err := m.check(ctx)
 	if err == nil && m.ids > 0 {
 		if err = o.MayEditIDs(m.needs); err != nil {
@@ -51,40 +52,73 @@ func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, o Impo
 	if err == nil {
 		err = m.findSecondRuns(ctx)
 	}
-	// An input without IDs counts as plain keys, and not as a state.
-	checkKeys, store := m.findClashes, m.store
-	if err == nil && m.ids > 0 && !m.Merge {
-		checkKeys, store = m.checkUsed, m.storeClaimed
-		err = m.findHistories(ctx)
-	}
-	if err == nil {
-		err = checkKeys(ctx)
+	store := m.store
+	if err == nil && m.isExport && !m.Merge {
+		store, err = m.planExport(ctx)
+	} else if err == nil {
+		err = m.findClashes(ctx)
 	}
 	if err == nil && !m.bounds.isEmpty() {
 		err = o.WithHeads(func(c *control.Cluster) error { return m.bounds.announce(ctx, c) })
 	}
-	if err == nil {
-		err = m.claimUnused(ctx)
-	}
 	if err != nil {
 		return 0, fmt.Errorf("nothing was imported: %w", err)
 	}
-	if err := m.adoptIDs(ctx); errors.Is(err, ErrWouldDouble) {
+	if err := m.prepare(ctx); errors.Is(err, errNotNew) {
+		return 0, fmt.Errorf("its IDs may have been imported, but no key: %w\n%s", err, mergeAdvice)
+	} else if errors.Is(err, ErrWouldDouble) {
 		return 0, fmt.Errorf("its IDs were imported, but no key: %w", err)
 	} else if err != nil {
 		return 0, fmt.Errorf("%w\nThe import is %w: it may have stored some IDs, but no key. Run it again to store all", err, ErrUnfinished)
 	}
 	keys, doneLine, err := m.eachBatch(ctx, "imported", store)
+	if err == nil && m.fills {
+		err = m.noteStep(ctx, lastStep)
+	}
 	if err != nil {
 		return 0, fmt.Errorf("%w\nThe import is %w: the first %d lines are done, and some later ones may be. Run it again to store all", err, ErrUnfinished, doneLine)
+	}
+	if err := m.differences.err(errors.New("each key has now been stored once, but some have changed since, and were not stored again")); err != nil {
+		return 0, err
 	}
 	if m.spared.Load() > 0 {
 		fmt.Fprintf(m.Progress, "%d keys keep their present values, since their lines have expired\n", m.spared.Load())
 	}
-	if m.replayed.Load() > 0 {
-		fmt.Fprintf(m.Progress, "%d keys had been imported already, and stay as they are now, even if they have gone since. Only --merge stores them again\n", m.replayed.Load())
-	}
 	return keys - m.spared.Load(), nil
+}
+
+// IsRefusal reports whether an import has ended because of what the cluster has, or has had.
+func IsRefusal(err error) bool {
+	_, clash := errors.AsType[*ClashError](err)
+	return clash || errors.Is(err, ErrWouldDouble) || errors.Is(err, errNotNew)
+}
+
+// planExport returns how to store an export's batches. A place that is not new gets none, and so must have them all.
+func (m *importer) planExport(ctx context.Context) (func(context.Context, *batch) error, error) {
+	skip := func(context.Context, *batch) error { return nil }
+	if m.rows.Load() == 0 {
+		return skip, nil
+	}
+	notNew := m.checkPlace(ctx)
+	if m.fills = notNew == nil; !errors.Is(notNew, errNotNew) {
+		return m.storeOnce, notNew
+	}
+	_, _, err := m.eachBatch(ctx, "compared", m.noteDifferences)
+	return skip, cmp.Or(err, m.differences.err(notNew))
+}
+
+// prepare stores all that comes before the keys.
+func (m *importer) prepare(ctx context.Context) error {
+	if m.fills && m.stage == unclaimed {
+		if err := m.claim(ctx); err != nil {
+			return err
+		}
+		m.stage = claimed
+	}
+	if err := m.adoptIDs(ctx); err != nil || !m.fills || m.stage == storing {
+		return err
+	}
+	return m.beginStoring(ctx)
 }
 
 // ErrUnfinished marks the error of an import that may have stored some keys.
@@ -96,8 +130,14 @@ type importer struct {
 	in      io.ReadSeeker
 	repeats *repeats
 	hash    *inputHash
-	// histories has the partitions of the keys, for an export that is not merged.
-	histories map[string]history
+	// isExport says that the input has a line for an ID. Any other is plain keys, and not a state.
+	isExport bool
+	// copy is the partition, if the input goes there under another name. Otherwise its place is the cluster.
+	copy string
+	// fills says that the export's keys go into that place, where it has come to stage.
+	fills       bool
+	stage       stage
+	differences differences
 	// rows counts the lines of keys, and ids those of IDs.
 	rows atomic.Int64
 	ids  int64
@@ -105,19 +145,26 @@ type importer struct {
 	needs  release.Level
 	bounds bounds
 	runs   runs
+	// lost is the latest loss in any line.
+	lost ids.Millis
 	// spared counts the keys that have another value than their expired line.
 	spared atomic.Int64
-	// replayed counts the keys that an earlier run or attempt has stored.
-	replayed atomic.Int64
 }
 
 func (m *importer) check(ctx context.Context) error {
 	defer progress.Show(m.Progress, func() string { return fmt.Sprintf("checked %d keys", m.rows.Load()) })()
 	defer m.hash.finish()
 	return readRows(m.in, m.Into, func(r row) error {
-		if r.isID() {
+		if r.renamed {
+			m.copy = m.Into
+		}
+		if m.isExport = m.isExport || r.isID(); isOwnID(r.id) {
+			return nil
+		} else if r.isID() {
 			m.bounds.note(r.asID(), m.Into != "")
 			m.runs.note(r.asID())
+			lost, _, _ := record.TimesOfFence(&r.asID().Value)
+			m.lost = max(m.lost, lost)
 			if m.ids++; r.asID().IsFence() {
 				m.needs = max(m.needs, record.LevelOfID(&r.asID().Value))
 			}
@@ -152,7 +199,7 @@ func (m *importer) adoptIDs(ctx context.Context) error {
 		return fmt.Sprintf("imported %d of %d IDs and remnants", editor.Done.Load()+editor.Remnants.Load(), m.ids)
 	})
 	err := editor.Finish(readRows(m.in, m.Into, func(r row) error {
-		if !r.isID() || !m.bounds.note(r.asID(), m.Into != "") {
+		if !r.isID() || isOwnID(r.id) || !m.bounds.note(r.asID(), m.Into != "") {
 			return nil
 		}
 		// An ID can end as it is adopted, which frees its guests unless the shard knows of the loss.

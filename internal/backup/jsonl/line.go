@@ -62,6 +62,8 @@ type row struct {
 	id, outcome    []byte
 	value          wire.Value
 	line           int64
+	// renamed says that the line names another partition than the row's.
+	renamed bool
 }
 
 func (r *row) isID() bool { return r.id != nil || r.outcome != nil }

@@ -48,7 +48,7 @@ func readRows(in io.Reader, into string, visit func(row) error) error {
 			} else if r.partition != nil && !bytes.Equal(r.partition, named) {
 				err = fmt.Errorf("--partition would merge the partitions %.64q and %.64q", named, r.partition)
 			}
-			if r.partition = target; r.isID() && !bytes.Equal(named, target) {
+			if r.partition, r.renamed = target, named != nil && !bytes.Equal(named, target); r.isID() && !bytes.Equal(named, target) {
 				r.id = r.asID().Renamed().Name
 			}
 		}
@@ -59,10 +59,7 @@ func readRows(in io.Reader, into string, visit func(row) error) error {
 			return &LineError{number, err}
 		}
 		ends.note(lines.Bytes(), number)
-		// An export of release 0.8.0 does not leave these out.
-		if r.line = number; isOwnID(r.id) {
-			continue
-		}
+		r.line = number
 		if err := visit(r); err != nil {
 			return err
 		}

@@ -19,8 +19,6 @@ const (
 	rowOverhead   = 160
 	batchOverhead = 256
 	batchesAtOnce = 64
-	// callsAtOnce is for the small calls that each partition needs.
-	callsAtOnce = 512
 )
 
 // batch is rows of one partition that fit a transaction.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"example.com/catena/internal/storage/store/engine"
 	"example.com/catena/internal/storage/store/record"
 )
 
@@ -39,7 +38,7 @@ func (m *importer) findSecondRuns(ctx context.Context) error {
 	}
 	// others has the outcomes that the cluster has applied, and has stored in other bytes.
 	others := map[keyHash][]byte{}
-	err := m.eachID(ctx, m.runs.only, engine.Selection{KeysOnly: true, OnlyNamed: true, Partition: []byte(m.runs.only)}, func(id *record.Row) {
+	err := m.eachID(ctx, m.runs.only, "", func(id *record.Row) {
 		name := hashOf(id.Partition, id.Name)
 		if outcome, has := m.runs.outcomes[name]; has && isRun(id) && outcome != xxh3.Hash(id.Value.Bytes) {
 			others[name] = bytes.Clone(id.Value.Bytes)

@@ -17,6 +17,9 @@ import (
 // A partition may have no row, and then an export cannot name it. So a whole export ends with
 // lines for what holds in any partition, which an import gives to every shard.
 
+// anyPartition is named by what belongs to the whole cluster. Clusters have it stored.
+const anyPartition = "-"
+
 // These names set those lines apart from the ones for one partition. They are part of the format.
 var (
 	wholeLoss     = hashed("a loss in any partition")
@@ -28,7 +31,7 @@ func hashed(text string) string { return string(new(sha256.Sum256([]byte(text)))
 
 // addWhole names a partition that has a line already, if any has, since `import --partition` takes only files with one.
 func (w *lineWriter) addWhole(all record.Carried) {
-	partition := []byte(cmp.Or(w.first, "-"))
+	partition := []byte(cmp.Or(w.first, anyPartition))
 	add := func(name string, value wire.Value) {
 		w.addLine(&record.Row{Kind: record.NamedIDRow, Partition: partition, Name: []byte(name), Value: value})
 	}

@@ -19,7 +19,6 @@ import (
 	"example.com/catena/internal/backup/namedids"
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/release"
-	"example.com/catena/internal/check/knownbug"
 	"example.com/catena/internal/check/testcluster"
 	"example.com/catena/internal/cli/launch"
 	"example.com/catena/internal/dispatch"
@@ -195,12 +194,14 @@ func TestAnImportStoresEachKeyOnceBesideTrades(t *testing.T) {
 		t.Fatalf("the interrupted import gave %v", err)
 	}
 	s.commit(catena.NewTxn("copy").MoveTo("00", "market", "second").Put("01", nil))
-	s.importText(lines, "--partition", "copy")
+	if _, code := s.command(lines, io.Discard, "import", "--partition", "copy"); code != 3 {
+		t.Errorf("the second run exits with %d, although a key has gone", code)
+	}
 	if n := must(s.client.Count(t.Context(), "copy", catena.Range{})); n != keys-1 || has("copy", "00") {
 		t.Errorf("after a sale and a second run, there are %d keys of %d", n, keys)
 	}
 	s.commit(catena.NewTxn("copy").ClearPartition())
-	if s.importText(lines, "--partition", "copy"); has("copy", "65") {
+	if s.refusesImport(lines, "--partition", "copy"); has("copy", "65") {
 		t.Error("a third run has stored a key again")
 	}
 
@@ -233,11 +234,7 @@ func TestAnImportRefusesAPartitionThatWasEmptiedLongAgo(t *testing.T) {
 		s.command("", io.Discard, "put", "clock", "k", "v")
 		return errors.Is(s.commitOnceOpen(later), catena.ErrTooOld)
 	})
-	var broken error
-	if _, code := s.command(lines, io.Discard, "import"); code == 0 {
-		broken = errors.New("the import has brought the sword back")
-	}
-	knownbug.Shows(t, "an import takes a partition that has no key and no ID left for a new one", broken)
+	s.refusesImport(lines)
 }
 
 func TestANewerExportDoesNotGoBesideAnOlderOne(t *testing.T) {
@@ -258,14 +255,19 @@ func TestANewerExportDoesNotGoBesideAnOlderOne(t *testing.T) {
 		old.commit(catena.NewTxn(shop).Delete("sword"))
 		old.commit(catena.NewTxn("buyer").Put("sword", nil))
 		old.run("export", second)
-		var broken error
-		if _, code := s.command("", io.Discard, "import", second); code != 3 || must(s.client.Get(t.Context(), "buyer", "sword")).Exists() {
-			broken = fmt.Errorf("the import beside the %s shop exits with %d", shop, code)
-		}
-		if shop == "stocked" {
-			check(t, broken)
-		} else {
-			knownbug.Shows(t, "an import does not look at a partition of which the export has no key", broken)
-		}
+		s.refusesImport(string(must(os.ReadFile(second))))
+	}
+}
+
+// refusesImport also checks that no key has changed.
+func (s *site) refusesImport(lines string, flags ...string) {
+	s.t.Helper()
+	before := s.export("--no-ids")
+	var notes strings.Builder
+	if _, code := s.command(lines, &notes, append([]string{"import"}, flags...)...); code != 3 || !strings.Contains(notes.String(), "nothing was imported") {
+		s.t.Errorf("the import with %v exits with %d: %s", flags, code, &notes)
+	}
+	if after := s.export("--no-ids"); after != before {
+		s.t.Errorf("the import with %v has made\n%s\nof\n%s", flags, after, before)
 	}
 }

@@ -49,11 +49,14 @@ func TestAGuestThatComesAfterItsHomesCheckKeepsItsCommitFromBeingCancelled(t *te
 	s.run("isolate", home)
 	whole, ofHome, checked := s.run("export"), s.run("export", "--partition", home), s.backup()
 	for name, bring := range map[string]func(*site){
-		"a whole export and then the guest": func(s *site) { s.importText(whole); s.importText(lines) },
+		"a whole export and then the guest": func(s *site) { s.importText(whole); s.importText(lines, "--merge") },
 		"the guest and then a whole export": func(s *site) { s.importText(lines); s.importText(whole) },
 		"one file with both":                func(s *site) { s.importText(whole + lines) },
-		"the home alone and then the guest": func(s *site) { s.importText(ofHome); s.importText(lines) },
-		"a copy of the home and the guest":  func(s *site) { s.run("restore", checked, "--partition", home, "--as", home); s.importText(lines) },
+		"the home alone and then the guest": func(s *site) { s.importText(ofHome); s.importText(lines, "--merge") },
+		"a copy of the home and the guest": func(s *site) {
+			s.run("restore", checked, "--partition", home, "--as", home)
+			s.importText(lines, "--merge")
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			target := start(t, alone)
@@ -69,7 +72,7 @@ func TestAGuestThatComesAfterItsHomesCheckKeepsItsCommitFromBeingCancelled(t *te
 		if !s.cancels(home, "still unused") {
 			t.Errorf("the %s cluster is unsure before any guest has come", name)
 		}
-		if s.importText(lines); s.cancels(home, "prize") {
+		if s.importText(lines, "--merge"); s.cancels(home, "prize") {
 			t.Errorf("the %s cluster has cancelled a commit whose guest is paid", name)
 		}
 	}
@@ -119,8 +122,8 @@ func TestAWholeImportIntoALongerWindowRunsNoIDOfAPartitionWithoutKeys(t *testing
 	}
 	recent := catena.NewExpiringID()
 	check(t, newer.commitOnceOpen(catena.NewTxn("other").WithID(recent).Add("gold", 1)))
-	for _, s := range []*site{fresh, newer} {
-		s.importText(lines)
+	for s, flags := range map[*site][]string{fresh: nil, newer: {"--merge"}} {
+		s.importText(lines, flags...)
 		s.importText(lines)
 		if err := mail(s, id); !errors.Is(err, catena.ErrTooOld) {
 			t.Errorf("the retry gave %v", err)
@@ -132,7 +135,7 @@ func TestAWholeImportIntoALongerWindowRunsNoIDOfAPartitionWithoutKeys(t *testing
 	}
 
 	var notes strings.Builder
-	if _, code := used.command(lines, &notes, "import"); code == 0 || !strings.Contains(notes.String(), "nothing was imported") || !strings.Contains(notes.String(), "Import after") {
+	if _, code := used.command(lines, &notes, "import", "--merge"); code == 0 || !strings.Contains(notes.String(), "nothing was imported") || !strings.Contains(notes.String(), "Import after") {
 		t.Errorf("beside an older ID of the target's own, the import exits with %d: %s", code, &notes)
 	}
 	if check(t, mail(used, own)); used.gold("inbox") != 100 {

@@ -40,8 +40,9 @@ func (o *operator) withImportOf(files []string, use func(spare *cluster) error) 
 		if _, err := spare.persist("thaw", "--without-restore"); err != nil {
 			return err
 		}
-		for _, file := range files {
-			if _, err := spare.persist("import", file); err != nil {
+		for i, file := range files {
+			// Only the first finds a new cluster.
+			if _, err := spare.persist("import", file, fmt.Sprint("--merge=", i > 0)); err != nil {
 				return err
 			}
 		}
@@ -58,7 +59,9 @@ func (o *operator) keepImporting(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if _, err := o.persist("import", file, "--partition", name); err != nil {
+		// After a forced recovery no partition is known to be unused.
+		hadLoss := w.options.Forced && w.options.Disk == 0 && !w.options.forcesApart()
+		if _, err := o.persist("import", file, "--partition", name, fmt.Sprint("--merge=", hadLoss)); err != nil {
 			return err
 		}
 		return o.inspectCopy(p, name, viaImport, ran)
