@@ -5,22 +5,26 @@ import "time"
 // listeningPeriod is what a clock may add to the wait for an answer in a client's process.
 const listeningPeriod = 250 * time.Microsecond
 
-// StartListening returns a pool that only reads. Each call passes it once, so its clock is short, and goes by the streams alone.
+// StartListening returns a pool that only reads. Each call passes it once, so its clock is short, and goes by the census alone.
 func StartListening(cores int) (*Pool, error) {
 	p, err := Start(cores)
 	if err == nil {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.pace.listens = true
+		p.pace.listensTo = &p.poller.census
 	}
 	return p, err
 }
 
-// manyStreams bring at least one and a half answers in a period. Fewer are served sooner, and at little more cost, without a clock.
-const manyStreams = 600
+const (
+	// manyArrivals in one census are one and a half in a period. Fewer are served sooner, and at little more cost, without a clock.
+	manyArrivals = int64(3 * censusLasts / (2 * listeningPeriod))
+	// Fewer than manySockets bring those only if each has a batch, or a caller who waits.
+	manySockets = 80
+)
 
-func periodOfListening(streams int) time.Duration {
-	if streams >= manyStreams {
+func periodOfListening(c *census) time.Duration {
+	if c.counted.Load() >= manySockets && c.arrived.Load() >= manyArrivals {
 		return listeningPeriod
 	}
 	return 0

@@ -39,7 +39,7 @@ const (
 type pace struct {
 	cores, seats int
 	busy         bool
-	listens      bool
+	listensTo    *census
 	inUse        float64
 	at           time.Time
 	weight       float64
@@ -49,8 +49,8 @@ type pace struct {
 // next takes the weight of the calls that have been in progress since the last round. It
 // returns the time until the next round, or zero if that is to begin with the next event.
 func (p *pace) next(now time.Time, weight, streams int) time.Duration {
-	if p.listens {
-		return periodOfListening(streams)
+	if p.listensTo != nil {
+		return periodOfListening(p.listensTo)
 	}
 	part := min(max(float64(now.Sub(p.at))/float64(paceMemory), 0), 1)
 	// One burst must not set the pace for long.

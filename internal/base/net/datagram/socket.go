@@ -63,7 +63,7 @@ func (s *Socket) Join(conn net.Conn, owner Owner) *Session {
 	if len(secret) != secretSize {
 		return nil
 	}
-	p := s.portFor(node.Addr(), conn)
+	p := s.portFor(node.Addr())
 	if p == nil {
 		return nil
 	}
@@ -90,7 +90,7 @@ type port struct {
 }
 
 // portFor returns nil if the system gives none.
-func (s *Socket) portFor(node netip.Addr, stream net.Conn) *port {
+func (s *Socket) portFor(node netip.Addr) *port {
 	family, anywhere := 0, netip.IPv4Unspecified()
 	if !node.Is4() {
 		family, anywhere = 1, netip.IPv6Unspecified()
@@ -105,7 +105,7 @@ func (s *Socket) portFor(node netip.Addr, stream net.Conn) *port {
 		return nil
 	}
 	p := &port{udp: u, sessions: &s.sessions}
-	if p.listen(stream) != nil {
+	if p.listen() != nil {
 		u.close()
 		return nil
 	}
@@ -113,10 +113,9 @@ func (s *Socket) portFor(node netip.Addr, stream net.Conn) *port {
 	return p
 }
 
-// listen has the port read as a further stream of the process would be.
-func (p *port) listen(stream net.Conn) (err error) {
+func (p *port) listen() (err error) {
 	var unwatch func()
-	pool, leave := transport.SharedPool(stream)
+	pool, leave := transport.SharedPoolForPort()
 	if pool != nil {
 		p.job.Assign(pool, rounds.ToRead, p, prefetch.Set{}.With(p, "udp", "sessions"))
 		unwatch, err = pool.WatchArrivals(p.udp.fd, p.job.Wake)
