@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/catena/internal/base/cpu/prefetch"
 	"example.com/catena/internal/base/net/datagram"
 	"example.com/catena/internal/base/net/transport"
 )
@@ -21,9 +22,8 @@ type datagrams struct {
 	answers reader
 
 	mu sync.Mutex
-	// controls are the session's messages for the stream's next write. hasControls needs no mutex.
-	controls    [][]byte
-	hasControls atomic.Bool
+	// controls are the session's messages for the stream's next write.
+	controls [][]byte
 }
 
 // offersDatagrams is false for a client inside a node. Its calls are those of many callers, and so have company.
@@ -39,7 +39,7 @@ func (n *link) joinDatagrams(conn net.Conn, asked *informant, fail func(error)) 
 	}
 	g := new(datagrams)
 	g.answers.start(n, asked, fail)
-	if g.session = n.owner.socket.Join(conn, g); g.session == nil {
+	if g.session = n.owner.socket.Join(conn, g, prefetch.Of(g), prefetch.Of(n)); g.session == nil {
 		return nil
 	}
 	n.datagrams.Store(g)
@@ -75,25 +75,26 @@ func (g *datagrams) Fail(err error) { g.answers.fail(err) }
 func (g *datagrams) SendControl(body []byte) {
 	g.mu.Lock()
 	g.controls = append(g.controls, body)
-	g.hasControls.Store(true)
 	g.mu.Unlock()
 	n := g.answers.link
+	n.hasControls.Store(true)
 	n.hurry()
 	n.wake.Raise()
 }
 
 // addControls adds the session's messages to the write in the making.
-func (n *link) addControls(g *datagrams) {
-	if g == nil || !g.hasControls.Load() {
+func (n *link) addControls() {
+	g := n.datagrams.Load()
+	if g == nil || !n.hasControls.Load() {
 		return
 	}
+	n.hasControls.Store(false)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, body := range g.controls {
 		n.addFrame(datagram.ControlShard, body)
 	}
 	g.controls = nil
-	g.hasControls.Store(false)
 }
 
 // longestCheckAfter bounds what a loss costs while all answers are slow.

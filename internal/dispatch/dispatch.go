@@ -71,9 +71,13 @@ func (d *Dispatcher) Date(now time.Time) time.Time {
 
 // Dispatcher serves one client. It is safe for concurrent use.
 type Dispatcher struct {
-	options Options
+	// Every call needs the first fields, which so share two lines of memory.
 	clock   Clocked
 	started time.Time
+	bulk    bulk
+	// routes is nil until the first map arrives. Calls wait in unrouted until then.
+	routes  atomic.Pointer[routes]
+	options Options
 	// life ends at Close, or when the seeds disagree. Every goroutine stops then, and is counted in running.
 	life    context.Context
 	end     context.CancelCauseFunc
@@ -83,11 +87,8 @@ type Dispatcher struct {
 	watcher watcher
 	poller  poller
 	standby standby
-	bulk    bulk
 	socket  *datagram.Socket
 
-	// routes is nil until the first map arrives. Calls wait in unrouted until then.
-	routes   atomic.Pointer[routes]
 	unrouted *lane
 	// redirected counts the times that a map has given waiting calls another node.
 	redirected atomic.Uint64

@@ -23,8 +23,10 @@ type lane struct {
 	// twice, so the answer to an abandoned attempt matches nothing.
 	index uint64
 
-	mu      sync.Mutex
-	link    *link // nil while the shard has no member
+	mu   sync.Mutex
+	link *link // nil while the shard has no member
+	// touches is what the link's last write of the lane's calls needed beyond the link.
+	touches [2]prefetch.Extent
 	waiting waiting
 	sent    attempts
 	// Those two begin here, so that a lone call waits for no further memory.
@@ -89,6 +91,7 @@ func (l *lane) accept(k *Call, now instant) (ready *link, _ *Failure) {
 	}
 	if l.link != nil && !l.scheduled {
 		prefetch.Write(l.link)
+		prefetch.Set(l.touches[:]).Read()
 	}
 	l.hold(k, now)
 	if l.waiting.Len()*gatherFraction >= l.sent.Len() {
@@ -274,7 +277,7 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 		transport.EndFrame(b[start:])
 		by.unanswered.Add(int64(l.sent.Len() - sentBefore))
 		if sentBefore == 0 {
-			l.checkAt = by.checksAt(now)
+			l.checkAt, l.touches = by.checksAt(now), by.writer.touches(b)
 		}
 	}
 	l.schedule(now)

@@ -59,6 +59,8 @@ type link struct {
 	usual    usualTime
 	// datagrams is nil unless the connection has a session.
 	datagrams atomic.Pointer[datagrams]
+	// hasControls says that those may have some, and spares most writes a look at them.
+	hasControls atomic.Bool
 	// unanswered counts the calls in flight, and roundTrip is about how long one takes.
 	unanswered, roundTrip atomic.Int64
 	// gathered counts the calls that have come since the last write, up to wire.EnoughCalls.

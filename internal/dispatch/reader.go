@@ -24,6 +24,8 @@ type reader struct {
 	link  *link
 	asked *informant
 	fail  func(error)
+	// lanes are those of the routes, as they last were.
+	lanes []*lane
 	// now is when the present bytes came.
 	now instant
 	// broken says that a frame was malformed, and so no later one counts.
@@ -112,7 +114,7 @@ func (r *reader) small(body []byte) {
 // hand gives answers to their lanes, taking a lane's lock once for each run of its answers.
 func (r *reader) hand(body []byte) {
 	owner := r.link.owner
-	now, routes := r.now, owner.routes.Load()
+	now := r.now
 	var current *lane
 	d := wire.NewDecoder(body)
 	for d.More() {
@@ -124,11 +126,11 @@ func (r *reader) hand(body []byte) {
 		case tag == wire.MapTag:
 			r.asked.answered(reply)
 		case tag == wire.LatchedTag:
-			if l, number := routes.attemptOf(wire.Tag(new(wire.NewDecoder(reply)).Uvarint())); l != nil {
+			if l, number := r.attemptOf(wire.Tag(new(wire.NewDecoder(reply)).Uvarint())); l != nil {
 				l.latched(number)
 			}
 		default:
-			if l, number := routes.attemptOf(tag); l != nil {
+			if l, number := r.attemptOf(tag); l != nil {
 				if l != current {
 					r.endRun(current, now)
 				}
@@ -140,6 +142,17 @@ func (r *reader) hand(body []byte) {
 		r.broken = true
 		r.fail(errMalformed)
 	}
+}
+
+// attemptOf returns the lane and the number in a tag. The lane is nil for a tag that the client cannot have sent.
+func (r *reader) attemptOf(tag wire.Tag) (_ *lane, number uint64) {
+	index := int(tag % tagStride)
+	if index >= len(r.lanes) {
+		if r.lanes = r.link.owner.routes.Load().lanes; index >= len(r.lanes) {
+			return nil, 0
+		}
+	}
+	return r.lanes[index], uint64(tag / tagStride)
 }
 
 func (r *reader) endRun(l *lane, now instant) {

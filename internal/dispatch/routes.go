@@ -61,14 +61,6 @@ func (r *routes) laneOf(h cluster.Hash, k *Call) *lane {
 	return r.lanes[int(r.owners.Locate(h))*r.perShard+place]
 }
 
-// attemptOf returns the lane and the number in a tag. The lane is nil for a tag that the client cannot have sent.
-func (r *routes) attemptOf(tag wire.Tag) (_ *lane, number uint64) {
-	if index := int(tag % tagStride); index < len(r.lanes) {
-		return r.lanes[index], uint64(tag / tagStride)
-	}
-	return nil, 0
-}
-
 // learn applies a delta of the map, and redirects the calls whose node has changed.
 func (d *Dispatcher) learn(delta *cluster.Delta) error {
 	d.mu.Lock()

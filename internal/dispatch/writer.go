@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/catena/internal/base/cpu/prefetch"
+	"example.com/catena/internal/base/net/datagram"
 	"example.com/catena/internal/base/net/transport"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
@@ -20,6 +21,8 @@ type writer struct {
 	// conn is nil between sessions.
 	conn   net.Conn
 	layers prefetch.Set
+	// session is that of conn, or nil.
+	session *datagram.Session
 	// lanes are to be pulled from, and spare is the space of the list before.
 	lanes, spare []*lane
 	// unsent is the end of buffer that the connection has not taken yet.
@@ -98,8 +101,8 @@ func (n *link) pauses() bool {
 // gather pulls calls from the lanes that are ready, up to about frameTarget,
 // and writes them if the connection takes them at once.
 func (n *link) gather() {
-	w, g, now, onStream := &n.writer, n.datagrams.Load(), n.owner.now(), n.progress.sent.Load()
-	if g == nil {
+	w, now, onStream := &n.writer, n.owner.now(), n.progress.sent.Load()
+	if w.session == nil {
 		w.layers.Read()
 	}
 	if len(w.lanes) == 0 {
@@ -118,7 +121,7 @@ func (n *link) gather() {
 	if n.question.Load() != nil {
 		n.addFrame(wire.MapShard, *n.question.Swap(nil))
 	}
-	if n.addControls(g); len(w.buffer) == 0 {
+	if n.addControls(); len(w.buffer) == 0 {
 		return
 	}
 	n.tellSlack()
@@ -126,13 +129,21 @@ func (n *link) gather() {
 	w.nextAt = now + time.Duration(n.roundTrip.Load())/pausesPerRoundTrip
 	switch {
 	// With slack the answers take the stream, and its acknowledgements then need the calls' packets.
-	case g != nil && len(w.buffer) == calls && n.toldSlack() == 0 && g.session.Send(w.buffer):
+	case len(w.buffer) == calls && n.toldSlack() == 0 && w.session.Send(w.buffer):
 		n.progress.sent.Store(onStream)
 	case len(w.buffer) <= maxDirect:
 		w.unsent = w.buffer[transport.TryWrite(w.conn, w.buffer):]
 	default:
 		w.unsent = w.buffer
 	}
+}
+
+// touches returns what the next write will probably need first, given the buffer.
+func (w *writer) touches(buffer []byte) (both [2]prefetch.Extent) {
+	if w.session != nil && cap(buffer) <= maxDirect {
+		both = [...]prefetch.Extent{prefetch.Of(w.session), prefetch.Of(&buffer[0])}
+	}
+	return both
 }
 
 // addFrame adds one that has no calls to the write in the making.
@@ -148,8 +159,8 @@ func (n *link) addFrame(shard cluster.ShardID, body []byte) {
 func (n *link) write(ctx context.Context, conn net.Conn) error {
 	pause := time.NewTimer(never)
 	defer pause.Stop()
-	n.writer.use(conn, pause)
-	defer n.writer.use(nil, nil)
+	n.writer.use(conn, n.datagrams.Load(), pause)
+	defer n.writer.use(nil, nil, nil)
 	for {
 		if err := n.writeReady(); err != nil {
 			return err
@@ -163,11 +174,14 @@ func (n *link) write(ctx context.Context, conn net.Conn) error {
 	}
 }
 
-func (w *writer) use(conn net.Conn, pause *time.Timer) {
+func (w *writer) use(conn net.Conn, g *datagrams, pause *time.Timer) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.conn, w.pause, w.lanes, w.unsent, w.nextAt = conn, pause, nil, nil, 0
 	w.slack.Store(0)
+	if w.session = nil; g != nil {
+		w.session = g.session
+	}
 	w.layers = transport.WritingLayers(conn)
 }
 

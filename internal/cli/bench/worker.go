@@ -63,6 +63,7 @@ type handedBack struct {
 
 func (w *worker) nextClient() *catena.Client {
 	w.calls++
+	prefetch.Read(w.clients[(w.calls+1)%len(w.clients)])
 	return w.clients[w.calls%len(w.clients)]
 }
 

@@ -7,12 +7,16 @@ import (
 )
 
 // Set has objects that are used together, but found only by following each other's pointers. The zero value is empty.
-type Set []extent
+type Set []Extent
 
-type extent struct {
+// Extent is one object's memory. The zero value is none.
+type Extent struct {
 	start unsafe.Pointer
 	size  uintptr
 }
+
+// Of returns that of *p.
+func Of[T any](p *T) Extent { return Extent{unsafe.Pointer(p), unsafe.Sizeof(*p)} }
 
 // With adds what root points to, and all that the fields with these names lead to from there. Nothing may change
 // those fields meanwhile. They may be another package's: a name that no field has only leaves something out.
@@ -23,7 +27,7 @@ func (s Set) with(v reflect.Value, fields []string) Set {
 	case reflect.Interface:
 		return s.with(v.Elem(), fields)
 	case reflect.Pointer:
-		if e := (extent{v.UnsafePointer(), min(v.Type().Elem().Size(), longest)}); !v.IsNil() && !slices.Contains(s, e) {
+		if e := (Extent{v.UnsafePointer(), min(v.Type().Elem().Size(), longest)}); !v.IsNil() && !slices.Contains(s, e) {
 			return append(s, e).with(v.Elem(), fields)
 		}
 	case reflect.Struct:
@@ -34,7 +38,7 @@ func (s Set) with(v reflect.Value, fields []string) Set {
 		}
 	case reflect.Func:
 		if v.CanAddr() && !v.IsNil() {
-			return append(s, extent{*(*unsafe.Pointer)(v.Addr().UnsafePointer()), 1})
+			return append(s, Extent{*(*unsafe.Pointer)(v.Addr().UnsafePointer()), 1})
 		}
 	}
 	return s

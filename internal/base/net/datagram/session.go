@@ -29,8 +29,10 @@ const (
 // Session is the client's end. Any goroutine may call its methods. A nil one takes no frames.
 type Session struct {
 	end
-	port *port
+	udp  *udp
 	node address
+	// touches is what the owner needs to receive.
+	touches [2]prefetch.Extent
 	// usable says that the path has carried a probe and its echo, and has not failed since.
 	usable bool
 	// unchecked says that a parcel has been sent since the last check, and checking that the report has yet to come.
@@ -42,6 +44,7 @@ type Session struct {
 
 	// own is the address that the client believes it has.
 	own             address
+	sessions        *table[Session]
 	prober          *time.Timer
 	probeWait, rest time.Duration
 }
@@ -61,9 +64,10 @@ func (s *Session) Send(frames []byte) bool {
 	if s == nil || len(frames) > MaxFrames || !s.path.Sends() {
 		return false
 	}
-	prefetch.Write(s)
 	s.mu.Lock()
 	s.sealer.prefetch()
+	prefetch.WriteSlice(s.outbox.bytes[:min(cap(s.outbox.bytes), len(s.outbox.bytes)+len(frames))])
+	prefetch.Write(s.udp)
 	if !s.usable || s.checking || s.closed {
 		s.mu.Unlock()
 		return false
@@ -83,7 +87,7 @@ func (s *Session) Send(frames []byte) bool {
 	number, record := p.serial(), s.sealer.seal(room[:0], p.content(s.got))
 	s.unchecked = true
 	s.mu.Unlock()
-	if !s.port.udp.sendTo(record, &s.node) {
+	if !s.udp.sendTo(record, &s.node) {
 		s.repair(number, s.troubleLocked)
 	}
 	return true
@@ -99,7 +103,7 @@ func (s *Session) Check() {
 	s.mu.Lock()
 	if s.unchecked && !s.checking && !s.closed {
 		// An answer that lies unread shows that this process is late.
-		if s.putOff = !s.putOff && s.port.udp.hasUnread(); !s.putOff {
+		if s.putOff = !s.putOff && s.udp.hasUnread(); !s.putOff {
 			check = s.checkLocked()
 		}
 	}
@@ -120,7 +124,7 @@ func (s *Session) Checking() bool {
 }
 
 // HasUnread reports whether datagrams have come for the session's Socket, and only wait for its reader.
-func (s *Session) HasUnread() bool { return s != nil && s.port.udp.hasUnread() }
+func (s *Session) HasUnread() bool { return s != nil && s.udp.hasUnread() }
 
 func (s *Session) checkLocked() []byte {
 	s.unchecked, s.checking = false, true
@@ -215,7 +219,7 @@ func (s *Session) probe() {
 	content := make([]byte, maxDatagram-recordOverhead)
 	s.own.append(binary.BigEndian.AppendUint64(append(content[:0], kindProbe), s.id))
 	if s.path.Sends() {
-		s.port.udp.sendTo(s.sealer.seal(nil, content), &s.node)
+		s.udp.sendTo(s.sealer.seal(nil, content), &s.node)
 	}
 	s.probeWait = min(max(2*s.probeWait, firstProbeWait), longestRest)
 	s.prober.Reset(s.probeWait)
@@ -226,6 +230,7 @@ func (s *Session) take(record []byte, now time.Time) {
 	s.reading.Lock()
 	defer s.reading.Unlock()
 	s.opener.prefetch()
+	prefetch.Set(s.touches[:]).Read()
 	var err error
 	switch content := s.open(record); {
 	case content == nil:
@@ -275,6 +280,6 @@ func (s *Session) Close() {
 	if s != nil {
 		s.close()
 		s.prober.Stop()
-		s.port.sessions.set(s.id, nil)
+		s.sessions.set(s.id, nil)
 	}
 }

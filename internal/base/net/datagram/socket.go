@@ -51,7 +51,8 @@ func (s *Socket) Close() {
 }
 
 // Join returns the session of a stream from a Dial with an Offer, or nil if it can have none. The owner may be called from now on.
-func (s *Socket) Join(conn net.Conn, owner Owner) *Session {
+// touches are up to two objects that its Receive needs first.
+func (s *Socket) Join(conn net.Conn, owner Owner, touches ...prefetch.Extent) *Session {
 	grant, node := grantIn(transport.Granted(conn)), addressOf(conn.RemoteAddr())
 	if len(grant) < idSize || !node.IsValid() {
 		return nil
@@ -72,9 +73,10 @@ func (s *Socket) Join(conn net.Conn, owner Owner) *Session {
 		return nil
 	}
 	session := &Session{
-		end:  end{id: id, owner: owner, path: fault.PathOf(conn), opener: newOpener(secret, fromNode), sealer: newSealer(secret, fromClient)},
-		port: p, node: addressFrom(node), own: addressFrom(netip.AddrPortFrom(addressOf(conn.LocalAddr()).Addr(), p.udp.port)),
+		end: end{id: id, owner: owner, path: fault.PathOf(conn), opener: newOpener(secret, fromNode), sealer: newSealer(secret, fromClient)},
+		udp: p.udp, sessions: p.sessions, node: addressFrom(node), own: addressFrom(netip.AddrPortFrom(addressOf(conn.LocalAddr()).Addr(), p.udp.port)),
 	}
+	copy(session.touches[:], touches)
 	session.sealer.to = idOf(grant)
 	s.sessions.set(id, session)
 	session.start()
@@ -153,6 +155,7 @@ func (p *port) read(now time.Time) int {
 	b := idleBatches.Get().(*batch)
 	defer idleBatches.Put(b)
 	var sessions [batchSize]*Session
+	prefetch.Read(p.sessions.places.Load())
 	b.empty()
 	b.receive(p.udp)
 	n := b.count
