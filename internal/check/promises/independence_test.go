@@ -22,7 +22,7 @@ func TestTheCheckerImportsOnlyThePublicInterfaces(t *testing.T) {
 			allowed = []string{"/internal/check/testcluster", "/internal/cli/launch"}
 		}
 		if name == "packets.go" {
-			allowed = []string{"/internal/check/packets"}
+			allowed = []string{"", "/internal/check/packets"}
 		}
 		file, err := parser.ParseFile(token.NewFileSet(), name, nil, parser.ImportsOnly)
 		if err != nil {

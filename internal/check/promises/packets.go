@@ -6,8 +6,30 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/catena"
 	"example.com/catena/internal/check/packets"
 )
+
+// withProxies returns the options with the cluster's proxies, if it has any.
+func (c *cluster) withProxies(o *Options) *Options {
+	if c.network == nil {
+		return o
+	}
+	with := *o
+	with.behind = map[string]string{}
+	for _, p := range c.nodes {
+		with.behind[p.advertised] = p.Address
+	}
+	return &with
+}
+
+// nextNetwork has every other pair of Go clients pass by the proxies, since only those get answers from a chain's tail.
+func (l *workload) nextNetwork() catena.Network {
+	if l.options.behind != nil && (l.dials.Add(1)-1)/2%2 == 1 {
+		return packets.Bypass(l.network, l.options.behind)
+	}
+	return l.network
+}
 
 // withDatagrams has each node's proxy pass the Go client's datagrams too, for as long as use runs. Without that they would count as blocked.
 func (n *nemesis) withDatagrams(use step) error {

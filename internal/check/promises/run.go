@@ -71,6 +71,9 @@ type Options struct {
 	TLSCA      string        `help:"Authorities of the running cluster." name:"tls-ca" and:"tls" placeholder:"FILE"`
 	TLSCert    string        `help:"Certificate that may write." name:"tls-cert" and:"tls" placeholder:"FILE"`
 	TLSKey     string        `help:"The certificate's private key." name:"tls-key" and:"tls" placeholder:"FILE"`
+
+	// behind has the address of each node of its own cluster, by that of its proxy.
+	behind map[string]string
 }
 
 // Run makes a record and judges it.
@@ -200,7 +203,7 @@ func withOwn(ctx context.Context, o *Options, h *history, c *cluster, random *ra
 	if o, err = c.makeCertificates(o); err != nil {
 		return err
 	}
-	l, err := newWorkload(o, h, c.addresses(), idWindow)
+	l, err := newWorkload(c.withProxies(o), h, c.addresses(), idWindow)
 	if err != nil {
 		return err
 	}

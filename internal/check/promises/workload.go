@@ -65,6 +65,7 @@ type workload struct {
 	payments   payments
 	lullEnd    atomic.Int64 // no worker begins a step before this time
 	tags       atomic.Int64
+	dials      atomic.Int64
 	suspect    atomic.Pointer[string] // the node that was last stopped, and so may be out of date
 }
 
@@ -136,7 +137,7 @@ func (l *workload) addPartitions(family string, count int, receipts bool) []*par
 }
 
 func (l *workload) dial(addresses string, spread bool) (goRoute, error) {
-	client, err := catena.NewClient(addresses, &catena.Options{SpreadReads: spread, Network: l.network})
+	client, err := catena.NewClient(addresses, &catena.Options{SpreadReads: spread, Network: l.nextNetwork()})
 	return goRoute{client, map[bool]string{false: "go", true: "go-spread"}[spread]}, err
 }
 
