@@ -1,13 +1,11 @@
 package main
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
 
 	"example.com/catena/internal/admin"
-	"example.com/catena/internal/check/knownbug"
 	"example.com/catena/internal/check/testcluster"
 )
 
@@ -45,9 +43,15 @@ func TestAKeptHistoryDoesNotYieldToNodesThatReturn(t *testing.T) {
 	status := c.AwaitStatus(s.ctx, t, "the shard opens or asks again", func(status *admin.Status) bool {
 		return status.Ready || strings.Contains(status.Shards[0].Problem, "two histories")
 	})
-	var broken error
-	if status.Ready && s.ok("get", "realm", "key") != "new\n" {
-		broken = errors.New("the shard has opened on the history that was given up")
+	if !status.Ready {
+		testcluster.Kill(c.Process("node1"), c.Process("node2"))
+		testcluster.Await(s.ctx, t, "the history of node3 is chosen again", func() bool {
+			_, _, notes := s.run("accept-loss", "0", "--keep", "node3", "--timeout", "3s")
+			return strings.Contains(notes, "was taken")
+		})
+		_, err := c.AddNode()
+		s.must(err)
+		c.AwaitStatus(s.ctx, t, "the shard opens", func(status *admin.Status) bool { return status.Ready })
 	}
-	knownbug.Shows(t, "a kept history yields to nodes that return before the shard has opened", broken)
+	s.prints("new\n", "get", "realm", "key")
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/membership/state"
 )
 
@@ -135,7 +136,11 @@ func (j *Commands) KeepHistory(id cluster.ShardID, keep cluster.NodeName) (*stat
 	} else if keep != "" {
 		return nil, fmt.Errorf("shard %d has yet to ask its nodes what they hold: %w", id, ErrReportsDue)
 	}
-	j.edit(s, func(r *state.ShardRecord) { r.AcceptLoss, r.Without, r.Reach = true, nil, reach })
+	var chosen cluster.Position
+	if keep != "" && j.state.Level() >= release.Level4 {
+		chosen = reach
+	}
+	j.edit(s, func(r *state.ShardRecord) { r.AcceptLoss, r.Without, r.Reach, r.Chosen = true, nil, reach, chosen })
 	j.recoverer.seal(s)
 	return j.change(), nil
 }

@@ -33,7 +33,7 @@ func nextEpoch(r *state.ShardRecord, members []cluster.Member) *state.ShardRecor
 		next.Config.Origin = r.Config.Epoch
 	}
 	if r.Config.Open {
-		next.Evidence, next.Reach = state.Evidence{}, cluster.Position{}
+		next.Evidence, next.Reach, next.Chosen = state.Evidence{}, cluster.Position{}, cluster.Position{}
 		if r.Evidence.Committed.Epoch == r.Config.Epoch {
 			next.Evidence.Committed = r.Evidence.Committed
 		}

@@ -11,11 +11,12 @@ import (
 // Either history may be the one that has served since, whatever their numbers, so only an operator can choose between them.
 
 // rivals returns the nodes with writes that the highest report's history lacks, in or before an epoch that it never had, or of a chain that runs on.
+// So it does those with such writes that an operator has chosen to keep, also once the word has lapsed: only a new word gives them up.
 func (j *recoverer) rivals(s *shard, t *tally) (nodes []*node) {
 	if len(t.pieces) == 0 {
 		return nil
 	}
-	table := highest(t.pieces).Table
+	table, overruled := highest(t.pieces).Table, s.overruled(t)
 	for _, c := range t.pieces {
 		write, rift := state.RiftsIn(table).LeftOut(c.Holdings)
 		if rift == nil {
@@ -32,11 +33,22 @@ func (j *recoverer) rivals(s *shard, t *tally) (nodes []*node) {
 		running := c.Table.Newest() != table.Newest() && slices.ContainsFunc(s.memos, func(m memo) bool {
 			return m.from == c.from.Node && m.Opened == m.Epoch && m.Epoch == c.Table.Newest() && j.ranOn(s, m.Epoch, m.Members)
 		})
-		if running || forked {
+		if running || forked || overruled && c.Table.Has(s.record.Chosen) {
 			nodes = append(nodes, c.from)
 		}
 	}
 	return nodes
+}
+
+// overruled reports whether the shard would go on past the entry that an operator has chosen, and without it.
+// The highest report does not tell, since it may end in the opening of an epoch that never opened.
+func (s *shard) overruled(t *tally) bool {
+	chosen := s.record.Chosen
+	if chosen.Seq == 0 {
+		return false
+	}
+	most := farthest(s.record, t.pieces)
+	return most.tip.Compare(chosen) > 0 && !most.has(chosen)
 }
 
 // soleHistory reports whether a copy of that epoch has reported, and nothing shows a history besides its own.

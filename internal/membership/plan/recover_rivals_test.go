@@ -78,7 +78,7 @@ func TestWritesBeforeAnOpenedEpochThatTheNewestChainLacksAreARivalHistory(t *tes
 	}
 	reports := &tally{pieces: []piece{copyTo(cluster.Position{Epoch: 900, Seq: 5}), copyTo(cluster.Position{Epoch: 2, Seq: 9})}}
 	for opened, want := range map[cluster.Epoch]int{1: 0, 2: 1} {
-		s := &shard{shardRecovery: shardRecovery{memos: []memo{{"other", cluster.Memo{Opened: opened}}}}}
+		s := &shard{record: &state.ShardRecord{}, shardRecovery: shardRecovery{memos: []memo{{"other", cluster.Memo{Opened: opened}}}}}
 		if got := len(new(recoverer).rivals(s, reports)); got != want {
 			t.Errorf("with epoch %d known to have opened, there are %d rivals", opened, got)
 		}
@@ -89,7 +89,7 @@ func TestAJoinerWithAnOldDatabaseIsNoRivalOfItsOwnRunningChain(t *testing.T) {
 	w := newWorld(t, 3, 3, 1, Options{})
 	members := w.config(0).Members[:2]
 	table := cluster.EpochTable{{Epoch: 2, Seq: 47}, {Epoch: 9, Seq: 85}}
-	s, reports := &shard{}, &tally{}
+	s, reports := &shard{record: &state.ShardRecord{}}, &tally{}
 	for i, database := range []cluster.Position{{Epoch: 9, Seq: 102}, {Epoch: 1, Seq: 41}} {
 		s.memos = append(s.memos, memo{members[i].Node, cluster.Memo{Epoch: 9, Opened: 9, Members: members}})
 		h := &cluster.Holdings{Table: table, Database: database, Log: []cluster.Span{{First: 83, Last: 102}}, Last: cluster.Position{Epoch: 9, Seq: 102}}

@@ -80,6 +80,8 @@ type ShardRecord struct {
 	AcceptLoss bool               `json:"accept_loss,omitempty"`
 	Without    []cluster.NodeName `json:"without,omitempty"`
 	Reach      cluster.Position   `json:"reach,omitzero"`
+	// Chosen is the Reach of an accepted loss that named its history. It outlasts the word, until an epoch opens or another loss is accepted. It needs level 4.
+	Chosen cluster.Position `json:"chosen,omitzero"`
 	// Unsure is set from a rebuild of the service until it knows the last open epoch.
 	// LastOpen then lists all the nodes that may have been in it.
 	Unsure bool `json:"unsure,omitempty"`
