@@ -74,9 +74,12 @@ func TestASourceThatWentBackWithTheServiceStopsAtTheHaltAndKeepsItsWrites(t *tes
 	s.must(s.WaitWhole(s.ctx))
 	s.pay(2)
 	s.awaitCurrent(c, "the warning outlasts a restart", warns)
-	kept := s.awaitStatus("the rows are still kept", func(status *admin.Status) bool { return len(status.Shards) > 0 && len(status.Shards[0].KeptBy) > 0 })
+	kept := s.awaitStatus("the rows are still kept", func(status *admin.Status) bool { return len(status.Shards) > 0 && status.Shards[0].RowsKeptBy != "" })
 	s.fails(failure, "under an alarm", "reshard", "1")
-	s.ok("discard", string(kept.Shards[0].KeptBy[0]))
+	keeper := string(kept.Shards[0].RowsKeptBy)
+	s.fails(failure, "keeps no copy", "discard", keeper)
+	s.fails(failure, "keeps no copy", "discard", keeper, "--shard", "0")
+	s.ok("discard", keeper, "--shard", "0", "--rows")
 	s.awaitCurrent(c, "the warning has ended", func(status *admin.Status) bool { return status.Whole && !warns(status) })
 	// The head hears of the discard a moment after the status has.
 	s.awaitStatus("the range can move back", func(*admin.Status) bool {

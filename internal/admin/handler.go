@@ -123,6 +123,8 @@ func decodeRequest(path string, body io.Reader) (r Request, err error) {
 	default:
 		if r.Node == "" {
 			err = errors.New(`the request needs a "node"`)
+		} else if r.Rows && r.Shard == nil {
+			err = errors.New(`a request for "rows" needs a "shard"`)
 		}
 	}
 	return r, err

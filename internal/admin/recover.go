@@ -21,11 +21,19 @@ func (c *Client) Discard(ctx context.Context, node cluster.NodeName, shard *clus
 	return c.Call(ctx, DiscardPath, Request{Node: node, Shard: shard})
 }
 
-// KeptCopies lists, by node, the shards of which it keeps a copy under an alarm.
+// DiscardRows has a shard erase the rows that it keeps of ranges which it has given up. The node is any of its members.
+func (c *Client) DiscardRows(ctx context.Context, node cluster.NodeName, shard cluster.ShardID) error {
+	return c.Call(ctx, DiscardPath, Request{Node: node, Shard: &shard, Rows: true})
+}
+
+// KeptCopies lists, by node, the shards of which it keeps a copy or rows under an alarm.
 func (s *Status) KeptCopies() map[cluster.NodeName][]cluster.ShardID {
 	kept := map[cluster.NodeName][]cluster.ShardID{}
 	for _, shard := range s.Shards {
 		for _, node := range shard.KeptBy {
+			kept[node] = append(kept[node], shard.ID)
+		}
+		if node := shard.RowsKeptBy; node != "" && !slices.Contains(shard.KeptBy, node) {
 			kept[node] = append(kept[node], shard.ID)
 		}
 	}
@@ -91,7 +99,15 @@ func (f *findings) keptCopies(s *Status) {
 		if len(unknown) > 0 {
 			facts = append(facts, fmt.Sprintf("has a folder that is too old to compare with %s, so it is not known whether a recovery left any of its writes out", shardsPhrase(unknown)))
 		}
-		f.add(fmt.Sprintf("node %s %s. Save its folder if they matter, and then run: %s", node, strings.Join(facts, ". It also "), Command("discard", string(node))))
+		if len(facts) > 0 {
+			f.add(fmt.Sprintf("node %s %s. Save its folder if they matter, and then run: %s", node, strings.Join(facts, ". It also "), Command("discard", string(node))))
+		}
+	}
+	for _, shard := range s.Shards {
+		if node := shard.RowsKeptBy; node != "" {
+			f.add(fmt.Sprintf("shard %d keeps the rows of a range that it has given up, and their writes may have been acknowledged. Save the folder of node %s if they matter, and then run: %s",
+				shard.ID, node, Command("discard", string(node), "--shard", fmt.Sprint(shard.ID), "--rows")))
+		}
 	}
 }
 

@@ -188,6 +188,8 @@ type Shard struct {
 	KeptBy []cluster.NodeName `json:"kept_by,omitempty"`
 	// TooOld lists those among them whose copies are too old to tell. The chain may have all their writes.
 	TooOld []cluster.NodeName `json:"too_old,omitempty"`
+	// RowsKeptBy names one of the replicas, if they keep the rows of a range that the shard has given up.
+	RowsKeptBy cluster.NodeName `json:"rows_kept_by,omitempty"`
 }
 
 // Member is a node's place in a chain.

@@ -104,8 +104,21 @@ func (c *acceptLossCommand) outcome(s *admin.Status) error {
 type discardCommand struct {
 	nodeArgs `embed:""`
 	Shard    *cluster.ShardID `env:"-" placeholder:"N" help:"Discard only the copy of this shard."`
+	Rows     bool             `env:"-" help:"With --shard, erase the rows that all its replicas keep of a range which it has given up, and no copy."`
+}
+
+func (c *discardCommand) Validate() error {
+	if c.Rows && c.Shard == nil {
+		return errors.New("--rows needs --shard")
+	}
+	return nil
 }
 
 func (c *discardCommand) Run(ctx context.Context) error {
-	return c.withAdmin(func(operator *admin.Client) error { return operator.Discard(ctx, c.Node, c.Shard) })
+	return c.withAdmin(func(operator *admin.Client) error {
+		if c.Rows {
+			return operator.DiscardRows(ctx, c.Node, *c.Shard)
+		}
+		return operator.Discard(ctx, c.Node, c.Shard)
+	})
 }

@@ -127,10 +127,14 @@ func (n *narrator) tellOfShard(now *cluster.Config, e plan.Explanation) (changed
 	if changed = now.Epoch != old.Epoch || now.Open != old.Open; changed {
 		n.logger.Debug("chain changed", "shard", now.Shard, "epoch", now.Epoch, "open", now.Open, "members", now.Members)
 	}
-	if len(e.KeptBy) > n.kept[now.Shard] {
-		n.logger.Error("a copy has writes that its chain lacks", "shard", now.Shard, "nodes", e.KeptBy, "reason", e.Problem)
+	kept := e.KeptBy
+	if e.RowsKeptBy != "" {
+		kept = append(slices.Clip(kept), e.RowsKeptBy)
 	}
-	n.kept[now.Shard] = len(e.KeptBy)
+	if len(kept) > n.kept[now.Shard] {
+		n.logger.Error("a copy has writes that its chain lacks", "shard", now.Shard, "nodes", kept, "reason", e.Problem)
+	}
+	n.kept[now.Shard] = len(kept)
 	if now.Recovery != nil && old.Recovery == nil {
 		n.logger.Warn("shard is sealed", "shard", now.Shard, "epoch", now.Epoch, "reason", e.Problem)
 	} else if now.Recovery == nil && old.Recovery != nil {

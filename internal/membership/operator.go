@@ -154,6 +154,9 @@ func decideWord(p *plan.Planner, path string, r admin.Request) (*state.Change, e
 	case admin.AcceptLossPath:
 		return p.Commands.KeepHistory(*r.Shard, r.Keep)
 	case admin.DiscardPath:
+		if r.Rows {
+			return p.Commands.DiscardRows(r.Node, *r.Shard)
+		}
 		return p.Commands.Discard(r.Node, r.Shard)
 	case admin.AddShardsPath:
 		return p.Commands.AddShards(r.Shards)

@@ -103,7 +103,7 @@ func (s *service) describe(leading bool, members ...admin.ServiceMember) *admin.
 		e := planner.Status.Explain(shard.ID)
 		shard.Available, shard.Whole, shard.Problem, shard.WaitsFor = e.Available, e.Whole, e.Problem, e.WaitsFor
 		shard.RecoversWithout, shard.Unsure, shard.KeptBy, shard.TooOld = e.RecoversWithout, e.Unsure, e.KeptBy, e.TooOld
-		shard.Lapsed = e.Lapsed
+		shard.Lapsed, shard.RowsKeptBy = e.Lapsed, e.RowsKeptBy
 		shard.Access, shard.Benched = planner.Status.Access(shard.ID), planner.Status.Benched(shard.ID)
 		if e.Available {
 			risk := planner.Status.StopRisk(shard.ID)

@@ -8,7 +8,7 @@ Area: recovery. State: fixed with a limit.
 
 **Cause.** A range that a survey takes away became litter, like the source's rows after any move.
 
-**Fix.** From level 4, a head in a cluster that has been rebuilt does not erase such a range. The rows stay on all replicas, under the alarm for kept copies, until `catena discard`. Only a service that has gone back lets a shard serve a moved range, and that ends in a rebuild. So other clusters erase at once, as before. The rows are in no backup or export, since the shard does not own them.
+**Fix.** From level 4, a head in a cluster that has been rebuilt does not erase such a range. The rows stay on all replicas, under the alarm for kept copies, until [`catena discard --rows`](repeated-discard-erases-rows.md). Only a service that has gone back lets a shard serve a moved range, and that ends in a rebuild. So other clusters erase at once, as before. The rows are in no backup or export, since the shard does not own them.
 
 **Rejected.** Writing the rows to a file would put them on one disk, and keep the shard closed while that disk is full.
 

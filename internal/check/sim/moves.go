@@ -321,13 +321,9 @@ func (mv *moves) discardForfeits() {
 			continue
 		}
 		if r := mv.byName[s.config.Members[0].Node].latest.replica(s.id); r != nil && r.hasSoundDatabase() && r.db.KeepsForfeited() {
+			head := s.config.Members[0].Node
 			mv.service.order(func(p *plan.Planner) (*state.Change, error) {
-				for _, m := range s.config.FullMembers() {
-					if !slices.Contains(mv.service.state.Shard(s.id).Aside, m.Node) && slices.Contains(p.Status.Explain(s.id).KeptBy, m.Node) {
-						return unlessRefused(p.Commands.Discard(m.Node, &s.id)), nil
-					}
-				}
-				return nil, nil
+				return unlessRefused(p.Commands.DiscardRows(head, s.id)), nil
 			})
 		}
 	}

@@ -18,7 +18,7 @@ func (j *Commands) Discard(name cluster.NodeName, only *cluster.ShardID) (*state
 	}
 	shards := slices.DeleteFunc(j.keeper.alarmedShards(n), func(s *shard) bool { return only != nil && s.id != *only })
 	switch {
-	case len(shards) == 0 && j.dismissForfeits(n, only):
+	case len(shards) == 0 && only != nil && j.dismissForfeits(n, *only):
 		return j.change(), nil
 	case len(shards) == 0 && only != nil:
 		return nil, fmt.Errorf("node %q keeps no copy of shard %d under an alarm", name, *only)
@@ -45,18 +45,39 @@ func (j *Commands) Discard(name cluster.NodeName, only *cluster.ShardID) (*state
 	return j.change(), nil
 }
 
-// dismissForfeits ends that warning in one shard, or else in all whose alarm for the rows names n. It reports whether n is a member of any such.
-func (j *Commands) dismissForfeits(n *node, only *cluster.ShardID) (found bool) {
-	for _, id := range n.shards {
-		s := j.shards[id]
-		if !slices.Contains(s.members, n) || only == nil && (!s.keepsForfeits() || s.standsForForfeits() != n) || only != nil && id != *only {
-			continue
-		}
-		for _, o := range s.forfeits() {
-			found = true
-			j.edit(s, func(r *state.ShardRecord) { r.ForfeitsSeen = max(r.ForfeitsSeen, o.Since) })
-		}
-		j.keeper.releaseForfeits(s)
+// dismissForfeits ends that warning in a shard of which n is a member, unless it keeps the rows. It reports whether there was one.
+func (j *Commands) dismissForfeits(n *node, id cluster.ShardID) bool {
+	s := j.shardWith(n, id)
+	if s == nil || len(s.keptForfeits()) > 0 {
+		return false
 	}
-	return found
+	forfeits := s.forfeitsAfter(s.record.ForfeitsSeen)
+	for _, o := range forfeits {
+		j.edit(s, func(r *state.ShardRecord) { r.ForfeitsSeen = max(r.ForfeitsSeen, o.Since) })
+	}
+	return len(forfeits) > 0
+}
+
+// DiscardRows has all replicas of a shard erase the rows that they keep of forfeited ranges. The node is any of its members.
+// No other command does that, so none that was meant for a node's own alarm can.
+func (j *Commands) DiscardRows(name cluster.NodeName, id cluster.ShardID) (*state.Change, error) {
+	j.sync()
+	s := j.shardWith(j.listed(name), id)
+	if s == nil || len(s.keptForfeits()) == 0 {
+		return nil, fmt.Errorf("node %q keeps no rows of a range that shard %d has given up", name, id)
+	}
+	for _, o := range s.keptForfeits() {
+		j.edit(s, func(r *state.ShardRecord) {
+			r.ForfeitsSeen, r.Config.ForfeitsSeen = max(r.ForfeitsSeen, o.Since), max(r.Config.ForfeitsSeen, o.Since)
+		})
+	}
+	return j.change(), nil
+}
+
+// shardWith returns nil unless n is a member of that shard.
+func (j *Commands) shardWith(n *node, id cluster.ShardID) *shard {
+	if int(id) >= len(j.shards) || !slices.Contains(j.shards[id].members, n) {
+		return nil
+	}
+	return j.shards[id]
 }

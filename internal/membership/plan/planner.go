@@ -128,7 +128,6 @@ func (p *Planner) decide(s *shard) {
 	p.repairer.noteSwitch(s)
 	p.recoverer.noteFeed(s)
 	p.recoverer.noteRanges(s)
-	p.keeper.releaseForfeits(s)
 	p.placer.callOffMove(s)
 	p.placer.rehome(s)
 	p.repairer.repair(s)

@@ -57,6 +57,8 @@ type Explanation struct {
 	KeptBy []cluster.NodeName `json:"kept_by,omitempty"`
 	// TooOld lists those among them whose writes the chain may have after all.
 	TooOld []cluster.NodeName `json:"too_old,omitempty"`
+	// RowsKeptBy names one of the replicas, if they keep the rows of a range that the shard has given up.
+	RowsKeptBy cluster.NodeName `json:"rows_kept_by,omitempty"`
 }
 
 // NodeInfo says how a node is doing.
