@@ -31,6 +31,8 @@ type mover struct {
 	// erasure is a scan of the oldest ranges of the litter. erasedAt is its last entry.
 	erasure  *rangeScan
 	erasedAt cluster.Seq
+	// metKeptRow says that the oldest range of the litter has a row, and is not erasable.
+	metKeptRow bool
 
 	survey *move.Survey
 	// adopt is an operator's word to open the ranges that the shard has lost.
@@ -242,8 +244,13 @@ func (x *callExecution) isLitter(partition []byte) bool {
 }
 
 // tendErasure has one page under way at a time, so that a trade never waits in the chain behind more.
+// In a range that is not erasable it goes on until it meets a row, so an empty one needs no operator.
 func (x *moveExecution) tendErasure() {
-	v, litter := &x.mover, x.erasable(&x.overlay.Meta)
+	v, all, litter := &x.mover, x.overlay.Meta.Moves.Litter, x.erasable(&x.overlay.Meta)
+	erasable := len(litter)
+	if v.metKeptRow = v.metKeptRow && erasable == 0; erasable == 0 && !v.metKeptRow {
+		litter = all[:min(len(all), 1)]
+	}
 	if len(litter) == 0 || x.now.Shortage.State >= cluster.DiskExhausted {
 		v.erasure = nil
 		return
@@ -255,6 +262,10 @@ func (x *moveExecution) tendErasure() {
 		return
 	}
 	if changes := x.mover.takePage(v.erasure); len(changes) > 0 {
+		if len(v.erasure.ranges) > erasable {
+			v.metKeptRow, v.erasure = len(v.erasure.ranges) == 1, nil
+			return
+		}
 		x.logMove(move.Message{Verb: move.Erase, Body: changes})
 		v.erasedAt = x.now.At.Seq
 	}

@@ -18,7 +18,7 @@ type MoveStatus struct {
 	Obstacle string `json:"obstacle,omitempty"`
 	// Erasing says that the shard has rows of ranges that are not its own.
 	Erasing bool `json:"erasing,omitzero"`
-	// Keeping says that it does not erase them before an operator has discarded them.
+	// Keeping says that it has met one which it does not erase before an operator has discarded it.
 	Keeping bool `json:"keeping,omitzero"`
 	// Surveying says that it is comparing its ranges with the others'. Awaited are those that have not answered.
 	Surveying bool              `json:"surveying,omitzero"`
@@ -32,7 +32,7 @@ type MoveStatus struct {
 func (s *Shard) MoveStatus() MoveStatus {
 	v, state := &s.mover, &s.applied.Moves
 	status := MoveStatus{Ranges: s.applied.Ranges, Obstacle: v.abandoned, Erasing: len(state.Litter) > 0, Surveying: v.adopt || s.inDoubt(&s.applied)}
-	status.TellsAccess, status.Access, status.Keeping = true, s.Access(), s.KeepsForfeited()
+	status.TellsAccess, status.Access, status.Keeping = true, s.Access(), v.metKeptRow && len(s.erasable(&s.applied)) == 0
 	if in := state.In; in != nil {
 		status.Receiving = &cluster.Ownership{HashRange: in.HashRange, Shard: in.From}
 	}

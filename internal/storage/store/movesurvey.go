@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/protocol/cluster"
-	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/storage/move"
 	"example.com/catena/internal/storage/store/record"
 )
@@ -19,16 +18,15 @@ func (s *Shard) OpenLostRanges() {
 // Forfeited is move.State.Forfeited, as of the last entry applied.
 func (s *Shard) Forfeited() cluster.RangeTable { return s.applied.Moves.Forfeited }
 
-// KeepsForfeited reports whether an erasure waits for an operator, as of the last entry applied.
+// KeepsForfeited reports whether an erasure waits for an operator unless it finds no row, as of the last entry applied.
 func (s *Shard) KeepsForfeited() bool {
 	return len(s.erasable(&s.applied)) < len(s.applied.Moves.Litter)
 }
 
 // erasable returns the litter up to the first forfeited range that may have the only copy of acknowledged writes.
-// A shard serves a range that has moved only if the service has gone back too, and that ends in a rebuild.
 func (s *Shard) erasable(state *record.Meta) []cluster.HashRange {
 	litter := state.Moves.Litter
-	if state.Level < release.Level4 || state.Position.Epoch.Generation() == 0 {
+	if !state.KeepsForfeits(state.Level) {
 		return litter
 	}
 	for _, o := range state.Moves.Forfeited {

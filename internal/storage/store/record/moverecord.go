@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"slices"
 
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/release"
@@ -77,7 +78,7 @@ func (p *Move) apply(r *Reader) {
 		}
 	case move.Drop:
 		state.In = nil
-		state.Discard(p.HashRange)
+		m.discardCopy(p.HashRange, r.Level)
 	case move.Release:
 		state.Out = p.Clone()
 		state.Out.Verb, state.Out.Version = move.Acquire, m.Version
@@ -89,7 +90,7 @@ func (p *Move) apply(r *Reader) {
 		m.assign(p.HashRange, m.Shard, p.From, p.Version)
 	case move.Acquired:
 		state.Out = nil
-		state.Discard(p.HashRange)
+		m.discardCopy(p.HashRange, r.Level)
 	case move.Reclaim:
 		state.Out = nil
 		m.assign(p.HashRange, m.Shard, p.From, p.Version)
@@ -111,6 +112,23 @@ func (p *Move) apply(r *Reader) {
 			state.Forfeited = state.Forfeited.With(cluster.Ownership{HashRange: p.HashRange, Shard: p.To, Since: uint64(m.Version)})
 		}
 	}
+}
+
+// discardCopy makes litter of rows that another shard has too. Where forfeited rows are kept, it forgets
+// the forfeits in that range whose own rows are gone, or these would pass for them.
+func (m *Meta) discardCopy(r cluster.HashRange, level release.Level) {
+	state := &m.Moves
+	over := func(o cluster.Ownership) bool { return o.Overlaps(r) && !slices.ContainsFunc(state.Litter, o.Overlaps) }
+	if m.KeepsForfeits(level) && slices.ContainsFunc(state.Forfeited, over) {
+		state.Forfeited = slices.DeleteFunc(slices.Clone(state.Forfeited), over)
+	}
+	state.Discard(r)
+}
+
+// KeepsForfeits reports whether a forfeited range may have the only copy of acknowledged writes, which the shard then keeps.
+// A shard serves a range that has moved only if the service has gone back too, and that ends in a rebuild.
+func (m *Meta) KeepsForfeits(level release.Level) bool {
+	return level >= release.Level4 && m.Position.Epoch.Generation() > 0
 }
 
 // Base is move.State.Base. Until the first step, the versions have made only the shard's own jumps.
