@@ -94,6 +94,8 @@ type ServiceMember struct {
 	// Knows is the highest level of its program, and Level the one that its folder has pinned. Both need its answer.
 	Knows release.Level `json:"knows_level,omitzero"`
 	Level release.Level `json:"level,omitzero"`
+	// Misses has the addresses of the members that did not answer its own last question.
+	Misses []string `json:"misses,omitempty"`
 }
 
 // ServiceState is the condition of a ServiceMember.

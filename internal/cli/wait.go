@@ -156,11 +156,16 @@ func (c *waitCommand) spare(s *admin.Status) error {
 	return nil
 }
 
-// running returns nil if the members are, and the nodes that hold replicas.
+// running returns nil if the members are, and reach each other, and if the nodes that hold replicas are running.
 func (c *waitCommand) running(s *admin.Status) error {
 	for _, m := range s.Membership {
 		if m.State != admin.ServiceUp {
 			return fmt.Errorf("the member %s is %s", m.Name, m.State)
+		}
+	}
+	for _, m := range s.Membership {
+		if len(m.Misses) > 0 {
+			return fmt.Errorf("the member %s does not reach %s", m.Name, strings.Join(m.Misses, " or "))
 		}
 	}
 	serving, idle := 0, ""

@@ -46,6 +46,7 @@ func (s *service) awaitsNodesLocked(outage group.Outage) bool {
 func (s *service) hears(asked []cluster.NodeName) (h group.Hearing) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	h.Misses = s.missedMembers
 	for c := range s.streams {
 		if time.Since(c.heardAt) >= heardFor+s.heartbeatLocked() {
 			continue
@@ -57,18 +58,19 @@ func (s *service) hears(asked []cluster.NodeName) (h group.Hearing) {
 	return h
 }
 
-// surveyMembers reads their clocks while this one leads, until ctx ends. It gives the lead to a member that hears far more nodes, or one that a stopped shard needs.
+// surveyMembers notes which of them answer, until ctx ends. While this one leads, it also reads their clocks,
+// and gives the lead to a member that hears far more nodes, or one that a stopped shard needs.
 // Members that each miss another such node would pass the lead around for good, so a node is a reason only once in group.LeastReign.
 func (s *service) surveyMembers(ctx context.Context) error {
 	spent := map[cluster.NodeName]time.Time{}
 	for deaf := 0; sleep.For(ctx, surveyEvery); {
 		maps.DeleteFunc(spent, func(_ cluster.NodeName, at time.Time) bool { return time.Since(at) >= group.LeastReign })
-		if !s.group.Leads() {
+		leads, missed := s.group.Leads(), s.missedNodes(spent)
+		members := s.group.Survey(ctx, missed...)
+		if s.noteMissed(members); !leads {
 			deaf = 0
 			continue
 		}
-		missed := s.missedNodes(spent)
-		members := s.group.Survey(ctx, missed...)
 		s.noteClocks(members)
 		if better := s.betterListener(members, missed); better == nil {
 			deaf = 0
@@ -84,6 +86,19 @@ func (s *service) surveyMembers(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// noteMissed is for a follower too. Raft uses no link between two followers until the leader stops.
+func (s *service) noteMissed(members []group.Sighting) {
+	var missed []string
+	for _, m := range members {
+		if !m.Reached && m.Address != s.options.Advertise {
+			missed = append(missed, m.Address)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.missedMembers = missed
 }
 
 // missedNodes returns a sample of the nodes that a stopped shard may need, and that this member does not hear although it leads.

@@ -37,7 +37,7 @@ func (s *service) collect(scrape monitor.Scrape) {
 	if !leading {
 		return
 	}
-	status := s.describe(true, describeMembers(s.group.Survey(context.Background()))...)
+	status := s.describe(true, false, describeMembers(s.group.Survey(context.Background()))...)
 	if !status.Current {
 		return
 	}

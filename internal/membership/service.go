@@ -86,6 +86,8 @@ type service struct {
 	announced feed.Notice
 	streams   map[*stream]struct{}
 	sessions  map[cluster.NodeName]*stream
+	// missedMembers has the addresses of those that the last regular survey did not reach.
+	missedMembers []string
 	// updates are kept by the version that they start from.
 	updates map[cluster.MapVersion]*update
 }

@@ -29,7 +29,7 @@ func (s *service) Status(ctx context.Context) *admin.Status {
 	}
 	status := s.describe(slices.ContainsFunc(members, func(m group.Sighting) bool {
 		return m.Leading && m.Address == s.options.Advertise
-	}), describeMembers(members)...)
+	}), true, describeMembers(members)...)
 	status.Problem = strings.Join(status.Findings(), ". ")
 	return status
 }
@@ -48,7 +48,7 @@ func describeMembers(members []group.Sighting) (described []admin.ServiceMember)
 			member.State, member.Problem = admin.ServiceWaiting, m.Waiting
 		}
 		if m.Reached {
-			member.Knows, member.Level = m.Knows, m.Pinned
+			member.Knows, member.Level, member.Misses = m.Knows, m.Pinned, m.Misses
 		}
 		described = append(described, member)
 	}
@@ -56,7 +56,8 @@ func describeMembers(members []group.Sighting) (described []admin.ServiceMember)
 }
 
 // describe gives the planner's explanations only if the others agree that this member leads.
-func (s *service) describe(leading bool, members ...admin.ServiceMember) *admin.Status {
+// tryStops adds what the next stop would do, which may have links checked.
+func (s *service) describe(leading, tryStops bool, members ...admin.ServiceMember) *admin.Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.state == nil {
@@ -105,7 +106,7 @@ func (s *service) describe(leading bool, members ...admin.ServiceMember) *admin.
 		shard.RecoversWithout, shard.Unsure, shard.KeptBy, shard.TooOld = e.RecoversWithout, e.Unsure, e.KeptBy, e.TooOld
 		shard.Lapsed, shard.RowsKeptBy = e.Lapsed, e.RowsKeptBy
 		shard.Access, shard.Benched = planner.Status.Access(shard.ID), planner.Status.Benched(shard.ID)
-		if e.Available {
+		if e.Available && tryStops {
 			risk := planner.Status.StopRisk(shard.ID)
 			shard.StopRisk, shard.StopCloses = risk.Problem, risk.Closes
 		}

@@ -71,10 +71,17 @@ func (d *Detector) Check(a, b *Node) Reach {
 	} else if !d.wanted(c) {
 		d.order(a)
 	}
-	if c.wantedAt = d.now; a.Apart(b) {
+	if c.wantedAt = max(c.wantedAt, d.now); a.Apart(b) {
 		return Unreached
 	}
 	return c.verdict
+}
+
+// CheckFor is Check for a caller that may take this long to ask again.
+func (d *Detector) CheckFor(a, b *Node, pause time.Duration) Reach {
+	verdict := d.Check(a, b)
+	checkOf(a, b).wantedAt = d.now + pause
+	return verdict
 }
 
 // order has n probed, even if it has been: that probe named other checks.

@@ -56,9 +56,10 @@ type Answer struct {
 	Settled bool `json:"settled,omitempty"`
 	// Waiting, if not empty, says what it needs before it can take part: answers, or its disk.
 	Waiting string `json:"waiting,omitempty"`
-	// Hears and Heard are its Hearing.
-	Hears int                `json:"hears,omitempty"`
-	Heard []cluster.NodeName `json:"heard,omitempty"`
+	// Hears, Heard and Misses are its Hearing.
+	Misses []string           `json:"misses,omitempty"`
+	Hears  int                `json:"hears,omitempty"`
+	Heard  []cluster.NodeName `json:"heard,omitempty"`
 	// Clock is its time, in Unix microseconds. It was read between AskedAt and AnsweredAt on the caller's.
 	Clock               int64     `json:"clock,omitzero"`
 	AskedAt, AnsweredAt time.Time `json:"-"`
@@ -66,11 +67,13 @@ type Answer struct {
 	Fresh bool `json:"fresh,omitempty"`
 }
 
-// Hearing says which storage nodes reach a member.
+// Hearing says which storage nodes reach a member, and which members it does not reach.
 type Hearing struct {
 	// Hears counts them all, and Heard names those that the question was about.
 	Hears int
 	Heard []cluster.NodeName
+	// Misses has their addresses.
+	Misses []string
 }
 
 // Routes serves the calls that members make to each other.
@@ -107,7 +110,7 @@ func (g *Group) answer(asked ...cluster.NodeName) *Answer {
 	}
 	if o.Hears != nil {
 		h := o.Hears(asked)
-		a.Hears, a.Heard = h.Hears, h.Heard
+		a.Hears, a.Heard, a.Misses = h.Hears, h.Heard, h.Misses
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()

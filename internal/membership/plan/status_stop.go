@@ -3,14 +3,19 @@ package plan
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/catena/internal/base/protocol/cluster"
+	"example.com/catena/internal/membership/detect"
 )
+
+// statusPause is the longest between two statuses of a wait.
+const statusPause = 10 * time.Second
 
 // StopRisk is the worst that the stop of one more node would do to a shard. It is zero if any may stop.
 type StopRisk struct {
 	Problem string
-	// Closes is set if the shard would take no writes. Otherwise it would be down to one full copy.
+	// Closes is set if the shard would take no writes. Otherwise it would be down to one full copy, or a check has yet to show that it would take any.
 	Closes bool
 }
 
@@ -45,13 +50,15 @@ func (j *Status) StopRisk(id cluster.ShardID) (worst StopRisk) {
 			return StopRisk{fmt.Sprintf("a stop of %s would close it, since %s", n.Node, d.lack()), true}
 		case full < min(2, j.settings.Replicas-1):
 			worst.Problem = fmt.Sprintf("a stop of %s would leave it one full copy", n.Node)
+		case d.checking && worst.Problem == "":
+			worst.Problem = fmt.Sprintf("a stop of %s would need a spare node, whose links are being checked", n.Node)
 		}
 	}
 	return worst
 }
 
 // chainWithout returns the members that compose would keep if a node stopped, and as many newcomers as the chain needs to take writes.
-// Unlike compose it starts no check of a link.
+// Nothing may use a newcomer's links yet, so it has them checked. One whose check is under way counts, and sets checking.
 func (j *Status) chainWithout(s *shard, t *triage, stopped *node) *proposal {
 	d := &proposal{job: j.repairer, s: s, out: []*node{stopped}}
 	for i, m := range s.record.Config.Members {
@@ -60,16 +67,41 @@ func (j *Status) chainWithout(s *shard, t *triage, stopped *node) *proposal {
 		}
 	}
 	others := j.nodesOf(d.members)
-	for _, n := range j.ring {
+	for n := range j.peersFirst(others) {
 		if d.length() > 0 {
 			break
 		}
-		if !slices.Contains(s.members, n) && !j.narrowWith(n, others) && d.eligible(n, others) {
-			d.add(n.Peer, cluster.StandIn)
-			others = append(others, n)
+		if slices.Contains(s.members, n) || j.narrowWith(n, others) || !d.eligible(n, others) {
+			continue
 		}
+		worst := detect.Reached
+		for _, o := range others {
+			worst = max(worst, j.detector.CheckFor(n.health, o.health, statusPause))
+		}
+		if worst == detect.Unreached {
+			d.thwarted = true
+			continue
+		}
+		d.add(n.Peer, cluster.StandIn)
+		others, d.checking = append(others, n), d.checking || worst == detect.Checking
 	}
 	return d
+}
+
+// peersFirst yields every node, some more than once. Those that share a chain with one of these come first, so the checks make few new links.
+func (j *Status) peersFirst(nodes []*node) func(yield func(*node) bool) {
+	return func(yield func(*node) bool) {
+		for _, n := range nodes {
+			for _, id := range n.shards {
+				for _, peer := range j.shards[id].members {
+					if !yield(peer) {
+						return
+					}
+				}
+			}
+		}
+		slices.Values(j.ring)(yield)
+	}
 }
 
 // lack says why the chain cannot take writes.
@@ -77,6 +109,8 @@ func (d *proposal) lack() string {
 	switch {
 	case countFull(d.members) == 0:
 		return "no other full member is in contact with the service"
+	case d.thwarted:
+		return "the nodes that could join do not reach its other members"
 	case d.narrow():
 		return "no node of a second rack is in contact and can join: bring one back, or add one"
 	}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -71,4 +72,24 @@ func TestADestroyedNodeIsNoneToSpare(t *testing.T) {
 	w.commit(w.planner.Commands.DeclareDestroyed(lost.Node))
 	w.run(time.Second)
 	w.want(w.planner.Status.NoneToSpare() != "", "two nodes have one to spare")
+}
+
+func TestASpareCountsOnlyOnceItHasReachedTheChain(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		w := newWorld(t, 4, 4, 1, Options{})
+		w.planner.settings.MinCopies = 3
+		chain := w.chain(0)
+		for _, m := range w.machines {
+			if cut && !slices.Contains(chain, m) {
+				m.cannotSee = chain
+			}
+		}
+		w.want(w.planner.Status.StopRisk(0).Problem != "", "the spare is trusted before any check")
+		w.run(3 * time.Second)
+		risk := w.planner.Status.StopRisk(0)
+		w.want(risk.Closes == cut && (risk.Problem != "") == cut, "with a cut %v, the risk is %+v", cut, risk)
+		w.kill(chain[0])
+		w.run(10 * time.Second)
+		w.want(w.planner.Status.Explain(0).Available != cut, "after the stop: %+v", w.planner.Status.Explain(0))
+	}
 }
