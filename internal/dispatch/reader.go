@@ -89,7 +89,6 @@ func (r *reader) Frame(shard cluster.ShardID, body []byte, in *buffer.Buffer) {
 		if g := r.link.datagrams.Load(); g != nil {
 			// The session may wait for its own reader.
 			r.Delivered()
-			r.link.progress.readingSince.Store(0)
 			g.session.Control(body)
 		}
 	case len(body) < wire.Large:

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -180,6 +181,56 @@ func TestCallsRunOnceWhateverBefallsTheirDatagrams(t *testing.T) {
 			r.set(packets.Faults{}, packets.Faults{})
 			r.awaitDatagrams()
 		})
+	}
+}
+
+func TestAnIdleClientSendsNoDatagramsThoughTheyAreBlocked(t *testing.T) {
+	r := newRelayed(t)
+	r.set(packets.Blocked, packets.Blocked)
+	if err := r.client.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(time.Second)
+	if probes, _ := r.seen(); probes > int64(len(r.relays)) {
+		t.Fatalf("%d nodes have got %d probes", len(r.relays), probes)
+	}
+}
+
+func TestCallbacksForDifferentNodesRunAtTheSameTime(t *testing.T) {
+	if runtime.GOMAXPROCS(0) < 2 {
+		t.Skip("one core runs one at a time")
+	}
+	r := newRelayed(t)
+	if err := r.client.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	r.count(12, 20)
+	var running atomic.Int64
+	var overlapped atomic.Bool
+	var calls sync.WaitGroup
+	for tries := 0; tries < 200 && !overlapped.Load(); tries++ {
+		before, _ := r.seen()
+		for range 2 {
+			calls.Add(1)
+			err := r.client.ReadAsync(t.Context(), catena.NewQuery(newPartition()).Get("n"), func(catena.Snapshot, error) {
+				defer calls.Done()
+				defer running.Add(-1)
+				if running.Add(1) > 1 {
+					overlapped.Store(true)
+				}
+				time.Sleep(5 * time.Millisecond)
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		calls.Wait()
+		if after, _ := r.seen(); after-before != 2 {
+			overlapped.Store(false)
+		}
+	}
+	if !overlapped.Load() {
+		t.Fatal("the answers of two datagrams were never handed on together")
 	}
 }
 

@@ -19,12 +19,12 @@ func StartListening(cores int) (*Pool, error) {
 const (
 	// manyArrivals in one census are one and a half in a period. Fewer are served sooner, and at little more cost, without a clock.
 	manyArrivals = int64(3 * censusLasts / (2 * listeningPeriod))
-	// Fewer than manySockets bring those only if each has a batch, or a caller who waits.
-	manySockets = 80
+	// Few sockets bring those only if each has a batch, or a caller who waits. A client has up to one for each core and node.
+	manySocketsPerCore, manySockets = 80, 600
 )
 
-func periodOfListening(c *census) time.Duration {
-	if c.counted.Load() >= manySockets && c.arrived.Load() >= manyArrivals {
+func periodOfListening(c *census, cores int) time.Duration {
+	if c.counted.Load() >= int64(min(manySocketsPerCore*cores, manySockets)) && c.arrived.Load() >= manyArrivals {
 		return listeningPeriod
 	}
 	return 0

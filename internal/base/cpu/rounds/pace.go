@@ -56,7 +56,7 @@ type pace struct {
 // returns the time until the next round, or zero if that is to begin with the next event.
 func (p *pace) next(now time.Time, weight, streams int) time.Duration {
 	if p.listensTo != nil {
-		return periodOfListening(p.listensTo)
+		return periodOfListening(p.listensTo, p.cores)
 	}
 	part := ramp(float64(now.Sub(p.at)), 0, float64(paceMemory))
 	// One burst must not set the pace for long.

@@ -227,9 +227,11 @@ func (n *node) connect(t *testing.T, at netip.AddrPort) *client {
 	return c
 }
 
+// usable stands for a client that has calls, without which a session stops probing.
 func (c *client) usable() bool {
 	c.session.mu.Lock()
 	defer c.session.mu.Unlock()
+	c.session.wantLocked()
 	return c.session.usable
 }
 

@@ -37,6 +37,8 @@ type Session struct {
 	usable bool
 	// unchecked says that a parcel has been sent since the last check, and checking that the report has yet to come.
 	unchecked, checking bool
+	// wanted says that frames have been turned away since the last probe, and dormant that the next waits for that.
+	wanted, dormant bool
 	// putOff says that the last call of Check has left it to the next.
 	putOff bool
 	// trouble weighs the recent losses, and answers counts those that have come since the last rest.
@@ -69,6 +71,7 @@ func (s *Session) Send(frames []byte) bool {
 	prefetch.WriteSlice(s.outbox.bytes[:min(cap(s.outbox.bytes), len(s.outbox.bytes)+len(frames))])
 	prefetch.Write(s.udp)
 	if !s.usable || s.checking || s.closed {
+		s.wantLocked()
 		s.mu.Unlock()
 		return false
 	}
@@ -209,6 +212,13 @@ func (s *Session) start() {
 	s.prober = time.AfterFunc(0, s.probe)
 }
 
+func (s *Session) wantLocked() {
+	if s.wanted = true; s.dormant && !s.closed {
+		s.dormant = false
+		s.prober.Reset(0)
+	}
+}
+
 // probe fills a datagram, so that a path for small ones only is never used.
 func (s *Session) probe() {
 	s.mu.Lock()
@@ -216,6 +226,11 @@ func (s *Session) probe() {
 	if s.closed || s.usable {
 		return
 	}
+	// An idle client sends nothing.
+	if s.dormant = s.probeWait > 0 && !s.wanted; s.dormant {
+		return
+	}
+	s.wanted = false
 	content := make([]byte, maxDatagram-recordOverhead)
 	s.own.append(binary.BigEndian.AppendUint64(append(content[:0], kindProbe), s.id))
 	if s.path.Sends() {
@@ -266,7 +281,7 @@ func (s *Session) takeEcho(cookie []byte) {
 	// One that comes late must not end a rest.
 	awaited := !s.usable && s.probeWait > 0
 	if awaited {
-		s.usable = true
+		s.usable, s.dormant = true, false
 		s.prober.Stop()
 	}
 	s.mu.Unlock()

@@ -147,7 +147,7 @@ func TestAPathThatFailsIsLeftAndTriedAgain(t *testing.T) {
 			n := plainNode(t)
 			m := startMiddle(t, n.address, failing)
 			c := n.connect(t, m.address)
-			if await(t, "it has probed twice", func() bool { return dropped.Load() >= 2 }); c.send(8) {
+			if await(t, "it has probed twice", func() bool { return c.usable() || dropped.Load() >= 2 }); c.send(8) {
 				t.Fatal("a call took a path that has never worked")
 			}
 			m.set(untouched)

@@ -3,6 +3,7 @@ package datagram
 import (
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,12 +22,14 @@ const (
 
 func (b *batch) isFull() bool { return b.count == batchSize }
 
-// Socket is a client's end of all its sessions. It has a port for each family of addresses that it has needed.
+// Socket is a client's end of all its sessions. They take turns among its ports for their family of addresses.
+// Each port has its own reader, so that the owners' work can use several cores.
 type Socket struct {
 	sessions table[Session]
 
 	mu     sync.Mutex
-	ports  [2]*port
+	ports  [2][]*port
+	joined int
 	closed bool
 }
 
@@ -41,13 +44,11 @@ func NewSocket() *Socket {
 func (s *Socket) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for i, p := range s.ports {
-		if s.ports[i] = nil; p != nil {
-			p.stop()
-			p.udp.close()
-		}
+	for _, p := range slices.Concat(s.ports[:]...) {
+		p.stop()
+		p.udp.close()
 	}
-	s.closed = true
+	s.ports, s.closed = [2][]*port{}, true
 }
 
 // Join returns the session of a stream from a Dial with an Offer, or nil if it can have none. The owner may be called from now on.
@@ -99,8 +100,12 @@ func (s *Socket) portFor(node netip.Addr) *port {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.closed || s.ports[family] != nil {
-		return s.ports[family]
+	if s.closed {
+		return nil
+	}
+	if ports := s.ports[family]; len(ports) >= transport.PortsPerClient() {
+		s.joined++
+		return ports[s.joined%len(ports)]
 	}
 	u, err := openUDP(netip.AddrPortFrom(anywhere, 0), clientRoom, false)
 	if err != nil {
@@ -111,7 +116,7 @@ func (s *Socket) portFor(node netip.Addr) *port {
 		u.close()
 		return nil
 	}
-	s.ports[family] = p
+	s.ports[family] = append(s.ports[family], p)
 	return p
 }
 

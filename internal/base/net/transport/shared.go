@@ -11,8 +11,11 @@ import (
 // A goroutine that waits for its own socket is the quickest way to one answer. But among many streams each answer then
 // costs a thread's wake, a switch to a stack that is in no cache, and a read that finds nothing (journal/lone-calls.md).
 // So the streams that a process's clients open beyond fewStreams are read in batches, by loops that they share.
-// A port for datagrams stands for all of a client's streams, and so only fewPorts are read alone.
-const fewStreams, fewPorts = 64, 2
+// Ports for datagrams stand for all of a client's streams, and so only those of fewClients are read alone.
+const fewStreams, fewClients = 64, 2
+
+// PortsPerClient is the most ports for datagrams that a client has use for.
+func PortsPerClient() int { return min(runtime.GOMAXPROCS(0), 16) }
 
 var shared struct {
 	sync.Mutex
@@ -30,7 +33,9 @@ func SharedPool(conn net.Conn) (_ *rounds.Pool, leave func()) {
 }
 
 // SharedPoolForPort is SharedPool for a client's port for datagrams.
-func SharedPoolForPort() (_ *rounds.Pool, leave func()) { return share(&shared.portsAlone, fewPorts) }
+func SharedPoolForPort() (_ *rounds.Pool, leave func()) {
+	return share(&shared.portsAlone, fewClients*PortsPerClient())
+}
 
 func share(alone *int, few int) (_ *rounds.Pool, leave func()) {
 	shared.Lock()
