@@ -227,7 +227,12 @@ func (s *Sender) tryWrite() bool {
 func (s *Sender) Backlog() int { return int(s.backlog.Load()) }
 
 // PrefetchBacklog asks for what Backlog reads.
-func (s *Sender) PrefetchBacklog() { prefetch.Read(&s.backlog) }
+func (s *Sender) PrefetchBacklog() {
+	// The compiler's own check for nil would read the sender, and wait for it.
+	if s != nil {
+		prefetch.Read(&s.backlog)
+	}
+}
 
 // Discard drops the queued frames.
 func (s *Sender) Discard() {
