@@ -33,7 +33,7 @@ func FuzzEnds(f *testing.F) {
 			record := peer.seal(nil, piece)
 			for _, datagram := range [][]byte{record, piece} {
 				node.take(bytes.Clone(datagram), address{}, time.Time{})
-				client.take(bytes.Clone(datagram), time.Time{})
+				client.take(bytes.Clone(datagram), address{}, time.Time{})
 			}
 			node.Control(piece)
 			client.Control(piece)

@@ -13,6 +13,8 @@ import (
 const (
 	// A parcel goes on with its serial, the serial below which its sender has all of the other direction, and its frames.
 	kindParcel = iota + 1
+	// kindParcelAfterRelay is the same from a client that has had a record from another node since its last parcel.
+	kindParcelAfterRelay
 	// A probe goes on with the client's ID for the session, and its own address. The echo goes on with a cookie. Both fill a datagram.
 	kindProbe
 	kindEcho
@@ -62,8 +64,8 @@ const (
 	wanted
 	// relayed was left to another node.
 	relayed
-	// reclaimed was, and is sent by this one too. No frame may join it, since the client may have it already.
-	reclaimed
+	// doubled was, and is sent by this one too. No frame may join it, since the client may have it already.
+	doubled
 	// streamed has gone on the stream, and so cannot be lost.
 	streamed
 	// void goes without its frames.
@@ -196,7 +198,7 @@ func (o *outbox) acknowledge(next serial) (byRelay int) {
 		return 0
 	}
 	for s := o.first; s != next; s++ {
-		if *o.stateOf(s)&(relayed|reclaimed|streamed) == relayed {
+		if *o.stateOf(s)&(relayed|doubled|streamed) == relayed {
 			byRelay++
 		}
 	}

@@ -2,8 +2,17 @@ package datagram
 
 import "testing"
 
-// entrusting returns a client whose calls a head leaves unanswered, and another node.
+// entrusting is untried for a client that has passed its trials.
 func entrusting(t *testing.T) (c *client, head, tail *node) {
+	c, head, tail = untried(t)
+	c.far.session.mu.Lock()
+	defer c.far.session.mu.Unlock()
+	c.far.session.relay.passed = trials
+	return c, head, tail
+}
+
+// untried returns a client whose calls a head leaves unanswered, and another node.
+func untried(t *testing.T) (c *client, head, tail *node) {
 	head = plainNode(t)
 	head.take = func(served, []byte) {}
 	c = head.connect(t, head.address)
@@ -115,5 +124,38 @@ func TestNoFrameJoinsAnAnswerThatAnotherNodeHasSent(t *testing.T) {
 	c.far.answer(bodyOf(1, 8))
 	head.hub.outlets[0].add(c.far.session)
 	c.awaitAnswers(t, false)
+	c.expectAllOnce(t)
+}
+
+func TestAFirewallAgainstOtherNodesDelaysNoAnswer(t *testing.T) {
+	c, _, _ := untried(t)
+	entrusted := 0
+	for range 20 {
+		if _, ticket := c.callAndEntrust(t); ticket.IsZero() {
+			c.far.answer(bodyOf(c.next-1, 8))
+		} else {
+			entrusted++
+			ticket.Release()
+		}
+		c.awaitAnswers(t, false)
+	}
+	if c.expectAllOnce(t); entrusted == 0 || entrusted > mostRelayRests {
+		t.Errorf("there were %d trials", entrusted)
+	}
+}
+
+func TestANodeSendsItsOwnCopyOnlyDuringTheTrials(t *testing.T) {
+	c, _, tail := untried(t)
+	for i := range 2 * trials {
+		sealed, ticket := c.callAndEntrust(t)
+		tail.hub.Relay(sealed)
+		c.awaitAnswers(t, false)
+		c.far.session.mu.Lock()
+		if isTrial := c.far.session.outbox.stateOf(ticket.serial).is(doubled); isTrial != (i < trials) {
+			t.Errorf("answer %d is a trial: %v", i, isTrial)
+		}
+		c.far.session.mu.Unlock()
+		ticket.Release()
+	}
 	c.expectAllOnce(t)
 }

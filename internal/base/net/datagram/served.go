@@ -170,12 +170,12 @@ func (s *Served) reportLocked() []byte {
 		case p.is(held):
 			p.set(wanted)
 		default:
-			missed = missed || p.is(relayed) && !p.is(reclaimed)
+			missed = missed || p.is(relayed) && !p.is(doubled)
 			report, repaired = p.appendStreamed(report), repaired+1
 		}
 	}
 	if s.owesReport = false; missed {
-		s.relay.missed(time.Now())
+		s.relay.missed()
 	}
 	s.out.hub.Counts.Repaired.Add(uint64(repaired))
 	return report
@@ -249,7 +249,7 @@ func (s *Served) take(record []byte, from address, now time.Time) bool {
 	switch content := s.open(record); {
 	case content == nil:
 		return false
-	case content[0] == kindParcel:
+	case content[0] == kindParcel || content[0] == kindParcelAfterRelay:
 		err = s.takeParcel(content, from, now)
 	case content[0] == kindProbe && len(record) == maxDatagram:
 		s.takeProbe(idOf(content[1:]), addressIn(content[1+idSize:]), from)
@@ -272,6 +272,7 @@ func (s *Served) takeParcel(content []byte, from address, now time.Time) error {
 	}
 	byRelay, err := s.acknowledgeLocked(acknowledged)
 	s.relay.arrived(byRelay)
+	s.relay.judge(content[0] == kindParcelAfterRelay, &s.outbox)
 	if !number.before(s.checked) {
 		s.answers, s.checked = from == s.proved, number
 	}

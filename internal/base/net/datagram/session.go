@@ -41,6 +41,8 @@ type Session struct {
 	wanted, dormant bool
 	// putOff says that the last call of Check has left it to the next.
 	putOff bool
+	// heardOthers says that a record has come from another address than the node's, since the last parcel.
+	heardOthers bool
 	// trouble weighs the recent losses, and answers counts those that have come since the last rest.
 	trouble, answers int
 
@@ -87,8 +89,12 @@ func (s *Session) Send(frames []byte) bool {
 	defer idleRecords.Put(room)
 	p := s.outbox.end()
 	binary.LittleEndian.PutUint32(p.stamp(), millis())
-	number, record := p.serial(), s.sealer.seal(room[:0], p.content(s.got))
-	s.unchecked = true
+	content := p.content(s.got)
+	if s.heardOthers {
+		content[0] = kindParcelAfterRelay
+	}
+	number, record := p.serial(), s.sealer.seal(room[:0], content)
+	s.unchecked, s.heardOthers = true, false
 	s.mu.Unlock()
 	if !s.udp.sendTo(record, &s.node) {
 		s.repair(number, s.troubleLocked)
@@ -240,8 +246,8 @@ func (s *Session) probe() {
 	s.prober.Reset(s.probeWait)
 }
 
-// take does not ask where a record comes from, since another node may have relayed it.
-func (s *Session) take(record []byte, now time.Time) {
+// take accepts a record from anywhere, since another node may have relayed it.
+func (s *Session) take(record []byte, from address, now time.Time) {
 	s.reading.Lock()
 	defer s.reading.Unlock()
 	s.opener.prefetch()
@@ -250,7 +256,7 @@ func (s *Session) take(record []byte, now time.Time) {
 	switch content := s.open(record); {
 	case content == nil:
 	case content[0] == kindParcel:
-		err = s.takeParcel(content, now)
+		err = s.takeParcel(content, from != s.node, now)
 	case content[0] == kindEcho && len(record) == maxDatagram:
 		s.takeEcho(content[1:][:cookieSize])
 	default:
@@ -261,13 +267,14 @@ func (s *Session) take(record []byte, now time.Time) {
 	}
 }
 
-func (s *Session) takeParcel(content []byte, now time.Time) error {
+func (s *Session) takeParcel(content []byte, byRelay bool, now time.Time) error {
 	number, acknowledged, frames := parcelIn(content)
 	s.mu.Lock()
 	isNew, err := s.noteLocked(number, frames)
 	if err == nil {
 		_, err = s.acknowledgeLocked(acknowledged)
 	}
+	s.heardOthers = s.heardOthers || byRelay
 	s.trouble, s.answers = max(s.trouble-1, 0), min(s.answers+1, soundAfter)
 	s.mu.Unlock()
 	if isNew && err == nil {

@@ -171,7 +171,7 @@ func (p *port) read(now time.Time) int {
 	}
 	for i, s := range sessions[:n] {
 		if s != nil && s.id == idOf(b.datagram(i)) {
-			s.take(b.datagram(i), now)
+			s.take(b.datagram(i), b.sender(i), now)
 		}
 	}
 	return n
