@@ -193,24 +193,3 @@ func TestCrashAtEveryFileOperationWithDrafts(t *testing.T) {
 		check(t, log.Close())
 	}
 }
-
-func TestAFlushDoesNotCopyTheLiveValuesOfADraftThatIsMostlyDead(t *testing.T) {
-	source, want := openReplica(t, newEnv(t, vfs.NewMem(), 64<<20), "source"), saves{}
-	// One save in four lasts.
-	for n := range 200 {
-		key := saveKey(0)
-		if n%4 == 3 {
-			key = saveKey(n)
-		}
-		want[key] = saveOf(n)
-		source.write(put(key, want[key]))
-	}
-	r := openLogging(t, vfs.NewMem())
-	r.logAll(source.log)
-	r.catchUp(source.log)
-	r.flush()
-	if written := r.packBytes(); written > want.size()/4 {
-		t.Errorf("the flush wrote %d bytes for %d of values", written, want.size())
-	}
-	want.check(r.replica)
-}

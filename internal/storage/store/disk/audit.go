@@ -2,6 +2,7 @@ package disk
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -41,7 +42,7 @@ func (d *DB) Audit(ctx context.Context, open func() error) error {
 func (d *DB) tableFiles() (paths []string) {
 	levels, _ := d.db.SSTables() // only reading the tables' properties can fail
 	for _, table := range slices.Concat(levels...) {
-		paths = append(paths, d.tablePath(pebble.TableNum(table.BackingSSTNum)))
+		paths = append(paths, d.shared.fs.PathJoin(d.dir, fmt.Sprintf("%s.sst", pebble.TableNum(table.BackingSSTNum))))
 	}
 	return paths
 }

@@ -3,13 +3,10 @@ package disk
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"example.com/catena/internal/base/files/durable"
 	"example.com/catena/internal/storage/background"
 	"example.com/catena/internal/storage/diskmeter"
 )
@@ -22,7 +19,6 @@ const Apart = 'v'
 type Table struct {
 	First, Last []byte
 	Size        int64
-	number      pebble.TableNum
 }
 
 // Tables returns the tables with keys from start up to end, level by level and
@@ -32,26 +28,11 @@ func (d *DB) Tables(start, end []byte) (tables []Table, _ error) {
 	for _, level := range levels {
 		for i := range level {
 			if first, last := level[i].Smallest.UserKey, level[i].Largest.UserKey; bytes.Compare(first, end) < 0 && bytes.Compare(last, start) >= 0 {
-				tables = append(tables, Table{slices.Clip(first), slices.Clip(last), int64(level[i].Size), pebble.TableNum(level[i].BackingSSTNum)})
+				tables = append(tables, Table{slices.Clip(first), slices.Clip(last), int64(level[i].Size)})
 			}
 		}
 	}
 	return tables, err
-}
-
-func (d *DB) tablePath(number pebble.TableNum) string {
-	return d.shared.fs.PathJoin(d.dir, fmt.Sprintf("%s.sst", number))
-}
-
-// Linked reports whether a table's file has another name too, so that replacing it would free nothing, and when it was written.
-// It reports false for a file that it cannot examine. Whoever reads that meets the cause.
-func (d *DB) Linked(t Table) (written time.Time, linked bool) {
-	info, err := d.shared.fs.Stat(d.tablePath(t.number))
-	if err != nil {
-		return time.Time{}, false
-	}
-	_, names := durable.Identify(info)
-	return info.ModTime(), names > 1
 }
 
 // Replace puts what build writes in place of all keys from start up to end,

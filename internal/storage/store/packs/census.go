@@ -48,8 +48,6 @@ type pack struct {
 	witnesses []item
 	// memory is about what it takes to rewrite the pack: its list, and a value in its block and in its new pack.
 	memory int
-	// released says that the pack will not be held again.
-	released bool
 }
 
 // probe stands for so many bytes. It has only the hash of its row's key, which may be long.

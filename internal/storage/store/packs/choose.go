@@ -10,8 +10,6 @@ type usage struct {
 	live, dead int64
 	// short is what the pack lacks of the size that the node's memory asks for. It counts as waste while there is another to merge it with.
 	short int64
-	// held says that the pack is not to be rewritten yet, so it has no waste.
-	held bool
 }
 
 // total returns the live bytes of some packs, and what rewriting them as one would save.
@@ -31,10 +29,6 @@ type merger struct {
 }
 
 func (m *merger) add(p *usage) {
-	if p.held {
-		m.live += p.live
-		return
-	}
 	file := max(fileWaste, p.short)
 	*m = merger{m.live + p.live, m.dead + p.dead, m.files + file, max(m.left, file)}
 }
@@ -65,7 +59,7 @@ func choose(packs []usage) (from, to int) {
 	for last := len(packs) - 1; last >= 0; last-- {
 		var run merger
 		weight := math.Sqrt(float64(later + fileWaste))
-		for first := last; first >= 0 && !packs[first].held; first-- {
+		for first := last; first >= 0; first-- {
 			if run.add(&packs[first]); run.live > FullPack && last > first {
 				break
 			}

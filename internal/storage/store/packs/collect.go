@@ -44,8 +44,6 @@ type Collector struct {
 	// grown is the bytes of packs added since the last census.
 	grown atomic.Int64
 	kept  atomic.Pointer[Kept]
-	// holds says that some packs were held at the last look.
-	holds atomic.Bool
 
 	// collecting is held from a census to the last rewrite that relies on it, and guards what follows.
 	collecting sync.Mutex
@@ -108,15 +106,12 @@ func (c *Collector) released() (int64, error) {
 // Run collects until ctx ends or the database fails.
 func (c *Collector) Run(ctx context.Context) error {
 	defer c.leave()
-	for {
-		flushed, wait := false, lookEvery
-		if c.holds.Load() {
-			wait = lookAtHeldEvery
-		}
+	for ticks := time.Tick(lookEvery); ; {
+		flushed := false
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(wait):
+		case <-ticks:
 		case <-c.changed:
 			flushed = true
 		}
@@ -143,7 +138,7 @@ func (c *Collector) limit() int64 {
 func (c *Collector) due(ctx context.Context, flushed bool) (bool, error) {
 	c.collecting.Lock()
 	defer c.collecting.Unlock()
-	if c.census == nil || c.limit() > c.wasteInLive || c.outdatedBy(0) || c.hold(c.census) {
+	if c.census == nil || c.limit() > c.wasteInLive || c.outdatedBy(0) {
 		return true, nil
 	}
 	if !flushed {
@@ -155,13 +150,6 @@ func (c *Collector) due(ctx context.Context, flushed bool) (bool, error) {
 	}
 	died, err := c.died(ctx)
 	return c.outdatedBy(released + died), err
-}
-
-// hold looks which packs are held, and reports whether one has ceased to be.
-func (c *Collector) hold(n *census) bool {
-	holds, ended := n.hold(time.Now())
-	c.holds.Store(holds)
-	return ended
 }
 
 // died estimates the bytes that passed for live at the last update, and are not.
@@ -214,7 +202,6 @@ func (c *Collector) count(ctx context.Context) error {
 		if err := c.census.update(ctx, c.through); err != nil {
 			return err
 		}
-		c.hold(c.census)
 		c.witnesses = c.census.witnesses()
 		live, waste := total(c.census.usage)
 		if unseen, err := c.died(ctx); err != nil || unseen <= max(c.tolerance(), waste-live/c.limit()) {
@@ -229,7 +216,6 @@ func (c *Collector) count(ctx context.Context) error {
 // act stops early if flushes have outdated the census, whose debt would set too slow a pace.
 func (c *Collector) act(ctx context.Context, n *census) (done bool, err error) {
 	for {
-		c.hold(n)
 		live, waste := total(n.usage)
 		limit, from, to := c.limit(), 0, 0
 		if waste > live/limit {

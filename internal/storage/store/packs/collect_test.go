@@ -40,12 +40,10 @@ type savesDB struct {
 	cramp func()
 }
 
-func newSavesDB(t *testing.T) *savesDB { return newSavesDBIn(t, vfs.NewMem(), "db") }
-
-func newSavesDBIn(t *testing.T, fs vfs.FS, dir string) *savesDB {
+func newSavesDB(t *testing.T) *savesDB {
 	scheduler, sizes := background.NewScheduler(), disk.Sizes{Blocks: 1 << 20, Lookups: 16 << 20, Tables: 64 << 20}
 	reads := new(atomic.Int64)
-	counted := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	counted := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt {
 			reads.Add(1)
 		}
@@ -55,7 +53,7 @@ func newSavesDBIn(t *testing.T, fs vfs.FS, dir string) *savesDB {
 	t.Cleanup(shared.Close)
 	var cramped atomic.Bool
 	shared.LimitMerges(func(int64) bool { return !cramped.Load() })
-	db, err := shared.Open(dir, disk.Create, func(err error) { t.Error(err) })
+	db, err := shared.Open("db", disk.Create, func(err error) { t.Error(err) })
 	must(t, err)
 	t.Cleanup(func() { must(t, db.Close()) })
 	latest := NewLatest(NewShared(scheduler, ledger.New(16<<20)))

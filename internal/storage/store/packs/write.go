@@ -130,9 +130,9 @@ func (d *Draft) locate(values []pending) (n int) {
 }
 
 // finish makes the draft a pack of the values, by adding those that it lacks.
-// If it lacks most of them, or nearly all of its own have died, they all go to new packs.
+// If it would then be mostly other bytes than those that it saves, they all go to new packs.
 func (d *Draft) finish(batch *disk.Batch, values []pending) error {
-	if all, drafted := sizes(values); 2*drafted >= all && worthHolding(drafted, int64(d.Size)) {
+	if all, drafted := sizes(values); 2*drafted >= int64(d.Size)+all-drafted {
 		err := batch.ContinueApart(d.Path, d.Size, func(f *disk.ApartFile) error { return fill(f, values) })
 		if !errors.Is(err, disk.ErrNoLink) {
 			return err
