@@ -161,13 +161,7 @@ const PaddedInFile = 8
 // Take gives path, which must not exist, to the spare that is nearest to the size, and at most twice as large.
 // While the pool can keep a longer one for a file that fills it, it gives none that is too long to pad.
 // It returns that file's length, or zero if there is none.
-func (p *Pool) Take(path string, size int64) int64 { return p.take(path, size, 0) }
-
-// TakeForPadded is Take for a file whose size is known, and that is padded. While the pool has room, it gives no shorter spare either.
-// Such files never shrink, so those that grew at each use would end up too long for any, and small ones be made anew.
-func (p *Pool) TakeForPadded(path string, size int64) int64 { return p.take(path, size, size) }
-
-func (p *Pool) take(path string, size, least int64) int64 {
+func (p *Pool) Take(path string, size int64) int64 {
 	if p == nil {
 		return 0
 	}
@@ -177,10 +171,8 @@ func (p *Pool) take(path string, size, least int64) int64 {
 	most := 2 * size
 	if kind == Table && p.bytes < p.limits.unfreed()/2 {
 		most = size + size/PaddedInFile
-	} else {
-		least = 0
 	}
-	fitting := slices.DeleteFunc(p.unreadLocked(), func(s *spare) bool { return s.kind != kind || s.size < least || s.size > most })
+	fitting := slices.DeleteFunc(p.unreadLocked(), func(s *spare) bool { return s.kind != kind || s.size > most })
 	if len(fitting) == 0 {
 		p.mu.Unlock()
 		return 0

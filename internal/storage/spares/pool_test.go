@@ -198,19 +198,3 @@ func TestAWritingNodeCutsASpareOnlyOnceItHasMany(t *testing.T) {
 	f.wantTaken("2.table", 2*mib, 3*mib)
 	f.wantTaken("3.table", 3*mib-mib/4, 3*mib)
 }
-
-func TestAPaddedFileLengthensASpareOnlyOnceThePoolHasMany(t *testing.T) {
-	f := newFixture(t, t.TempDir(), Limits{Most: 100 * mib, Busy: 20 * mib})
-	wantTaken := func(name string, size, want int64) {
-		t.Helper()
-		if got := f.TakeForPadded(f.path(name), size); got != want {
-			t.Errorf("%s of %d bytes got a spare of %d, want %d", name, size, got, want)
-		}
-	}
-	f.must(f.files.Remove(f.write("a.table", 2*mib)))
-	f.must(f.files.Remove(f.write("b.table", 2*mib+mib/4)))
-	wantTaken("1.table", 2*mib+1, 2*mib+mib/4)
-	wantTaken("2.table", 2*mib+1, 0)
-	f.must(f.files.Remove(f.write("c.table", 9*mib)))
-	wantTaken("3.table", 2*mib+1, 2*mib)
-}

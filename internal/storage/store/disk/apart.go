@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,9 +22,9 @@ func (b *Batch) WriteApart(size int64, build func(*ApartFile) error) error {
 	if err := b.EndFile(); err != nil {
 		return err
 	}
-	path := b.nextPath()
-	b.paths = append(b.paths, path)
-	f, err := b.db.beginTable(path, b.packWork, b.db.shared.spares.TakeForPadded(path, size) > 0, b.job)
+	var expected atomic.Int64
+	expected.Store(size)
+	f, err := b.create(b.packWork, &expected)
 	if err != nil {
 		return err
 	}

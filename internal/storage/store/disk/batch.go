@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -98,9 +99,7 @@ func (b *Batch) needFile() error {
 	if b.file != nil {
 		return nil
 	}
-	path := b.nextPath()
-	f, err := b.db.createTable(path, b.rowWork, &b.db.flushedSizes[min(len(b.paths), 1)], b.job)
-	b.paths = append(b.paths, path)
+	f, err := b.create(b.rowWork, &b.db.flushedSizes[min(len(b.paths), 1)])
 	if err != nil {
 		return err
 	}
@@ -115,6 +114,14 @@ func (b *Batch) needFile() error {
 
 func (b *Batch) nextPath() string {
 	return b.db.options.FS.PathJoin(b.db.dir, fmt.Sprint(batchPrefix, b.db.batchFiles.Add(1)))
+}
+
+// create adds a file to the batch, as createTable makes it.
+func (b *Batch) create(work vfs.DiskWriteCategory, size *atomic.Int64) (vfs.File, error) {
+	path := b.nextPath()
+	f, err := b.db.createTable(path, work, size, b.job)
+	b.paths = append(b.paths, path)
+	return f, err
 }
 
 // Set writes a key.

@@ -156,11 +156,11 @@ func sizes(values []pending) (all, drafted int64) {
 // writePacks writes values, which are in the order of their names, as a series of new packs.
 func writePacks(batch *disk.Batch, values []pending) error {
 	for len(values) > 0 {
-		n, size, space, room := 1, values[0].size, values[0].space(), batch.FileRoom()
-		for ; n < len(values) && size+values[n].size <= FullPack && values[n].space() <= room-space; n++ {
-			size, space = size+values[n].size, space+values[n].space()
+		n, size, room := 1, values[0].size, batch.FileRoom()-values[0].space()
+		for ; n < len(values) && size+values[n].size <= FullPack && values[n].space() <= room; n++ {
+			size, room = size+values[n].size, room-values[n].space()
 		}
-		if err := batch.WriteApart(space, func(f *disk.ApartFile) error { return fill(f, values[:n]) }); err != nil {
+		if err := batch.WriteApart(int64(size), func(f *disk.ApartFile) error { return fill(f, values[:n]) }); err != nil {
 			return err
 		}
 		values = values[n:]
