@@ -186,7 +186,7 @@ func (l *Log) claimBlocks(f *file, size uint32) (uint32, error) {
 	switch {
 	case durable.RanOut(err):
 		return min(size, uint32(l.firstSize)), nil
-	case errors.Is(err, errors.ErrUnsupported), errors.Is(err, syscall.EINVAL), errors.Is(err, syscall.EINTR):
+	case errors.Is(err, errors.ErrUnsupported), errors.Is(err, syscall.EINVAL):
 		return size, nil
 	}
 	return size, err

@@ -1,6 +1,7 @@
 package background
 
 import (
+	"errors"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,8 @@ const (
 type Allocator struct {
 	// step is what the last allocation has found to be brief.
 	step atomic.Int64
+	// perCall is the least that any step has taken. No smaller step would save that part.
+	perCall atomic.Int64
 }
 
 // Allocate calls preallocate for the bytes from start up to end, in order. It returns how far that has succeeded.
@@ -31,13 +34,15 @@ func (a *Allocator) Allocate(preallocate func(offset, length int64) error, start
 	// Somebody waits for the blocks, so it has no time in hand, as a job has.
 	c := courtesy{yield: yield, overdrawn: period}
 	for start < end {
-		step := max(a.step.Load(), leastAllocation)
-		length := min(step, end-start)
+		length := min(a.nextStep(), end-start)
 		took, err := timeOnCore(func() error { return preallocate(start, length) })
-		if err != nil {
+		if errors.Is(err, unix.EINTR) {
+			a.step.Store(length / 2)
+			continue
+		} else if err != nil {
 			return start, err
 		}
-		a.step.Store(nextAllocation(step, length, took))
+		a.learn(length, took)
 		if start += length; start < end {
 			c.giveWay(patienceInAllocation * took)
 		}
@@ -45,15 +50,19 @@ func (a *Allocator) Allocate(preallocate func(offset, length int64) error, start
 	return start, nil
 }
 
-// nextAllocation returns the step that follows one of which length was used.
-func nextAllocation(step, length int64, took time.Duration) int64 {
-	switch {
-	case took > briefAllocation:
-		return length * int64(briefAllocation) / int64(took) / leastAllocation * leastAllocation
-	case took < briefAllocation/2 && length == step:
-		return step * 2
+func (a *Allocator) nextStep() int64 { return max(a.step.Load()/leastAllocation, 1) * leastAllocation }
+
+// learn takes the cost of a step.
+func (a *Allocator) learn(length int64, took time.Duration) {
+	if least := a.perCall.Load(); least == 0 || int64(took) < least {
+		a.perCall.Store(int64(took))
 	}
-	return step
+	switch took -= time.Duration(a.perCall.Load()); {
+	case took > briefAllocation:
+		a.step.Store(length * int64(briefAllocation) / int64(took))
+	case took < briefAllocation/2 && length == a.nextStep():
+		a.step.Store(2 * length)
+	}
 }
 
 // timeOnCore leaves out the time for which f waits. Smaller steps would only wait for a slow disk more often.

@@ -11,10 +11,13 @@ func TestAnAllocationCoversEachByteOnceAndSaysHowFarItGot(t *testing.T) {
 	const start, end = 5000, 16<<20 + 3
 	for _, room := range []int64{start, 1 << 20, end} {
 		var a Allocator
-		next := int64(start)
+		next, calls := int64(start), 0
 		reached, err := a.Allocate(func(offset, length int64) error {
 			if offset != next || length <= 0 || offset+length > end {
 				t.Fatalf("%d bytes at %d follow those up to %d", length, offset, next)
+			}
+			if calls++; calls%3 == 0 {
+				return syscall.EINTR
 			}
 			if offset+length > room {
 				return syscall.ENOSPC
@@ -36,16 +39,16 @@ func TestTheStepsOfAnAllocationFollowTheirCost(t *testing.T) {
 	}{
 		"extents":    {perCall: 30 * time.Microsecond, least: file, most: 2 * file},
 		"pages":      {perPage: time.Microsecond, least: 400 << 10, most: 800 << 10},
-		"slow pages": {perPage: 20 * time.Microsecond, least: leastAllocation, most: leastAllocation},
+		"slow pages": {perPage: 20 * time.Microsecond, least: leastAllocation, most: 2 * leastAllocation},
+		"slow calls": {perCall: time.Millisecond, least: file, most: 2 * file},
 	} {
-		for _, step := range []int64{leastAllocation, file} {
-			for range 12 {
-				length := min(step, file)
-				step = max(nextAllocation(step, length, c.perCall+c.perPage*time.Duration(length/4096)), leastAllocation)
-			}
-			if step < c.least || step > c.most {
-				t.Errorf("%s: the steps settle at %d bytes", name, step)
-			}
+		var a Allocator
+		for range 12 {
+			length := min(a.nextStep(), file)
+			a.learn(length, c.perCall+c.perPage*time.Duration(length/4096))
+		}
+		if step := a.nextStep(); step < c.least || step > c.most {
+			t.Errorf("%s: the steps settle at %d bytes", name, step)
 		}
 	}
 }

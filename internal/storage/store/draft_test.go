@@ -50,7 +50,7 @@ func openLogging(t *testing.T, fs vfs.FS) *loggingReplica {
 	}
 }
 
-// logAll does not outrun the log's keeper, which makes drafts in the background. An entry that finds none is logged whole.
+// logAll does not outrun the log's drafter, which makes drafts in the background. An entry that finds none is logged whole.
 func (l *loggingReplica) logAll(entries []cluster.Entry) {
 	for _, e := range entries {
 		for l.wal.LacksDrafts() {
@@ -79,7 +79,7 @@ func savingHistory(t *testing.T, entries, players int) (*history, saves) {
 func TestAFlushDoesNotWriteDraftedValuesAgain(t *testing.T) {
 	h, want := savingHistory(t, 400, 400)
 	r := openLogging(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		// The log's keeper is slow to make spares, as on a busy machine.
+		// The log's drafter is slow to make spares, as on a busy machine.
 		if op.Kind == errorfs.OpFilePreallocate && bytes.HasSuffix([]byte(op.Path), []byte(".draft")) {
 			time.Sleep(10 * time.Millisecond)
 		}
