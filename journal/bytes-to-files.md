@@ -29,7 +29,7 @@ In a profile of the crowd's benchmark at 84,000 trades/s, the nodes were busy fo
 
 A round is three system calls: the write, the sync, and the `statx` that finds the segment in its folder. A batch of saves is two. With five nodes at 54,000 trades/s, each made 2,000 rounds a second, of 17 µs. Of those, 38% had under 1 KB, and 7% only marks.
 
-**New pages belong to a node's first half minute.** Its files grew by 1.3 GB from the fifth second to the thirtieth, until the log had reached its cap, and then by 6 MB/s. After that, drafts and segments are written over spares, and new pages take 0.4% of that node's CPU. They come back while a peer is away and the log stretches.
+**New pages belong to a node's first half minute.** Its files grew by 1.5 GB from the fifth second to the thirtieth, until the log had reached its cap, and then by 6 MB/s. After that, drafts and segments are written over spares, and new pages take 0.4% of that node's CPU. They come back while a peer is away and the log stretches.
 
 ## Blocks in brief steps (kept)
 
@@ -42,7 +42,7 @@ On `tmpfs`, one `fallocate` of 16 MiB kept its core for 2 to 10 ms, and for up t
 | ext4, at once | 1 | 0.07, 0.05 | 0.2, 0.1 |
 | ext4, in steps | 1, after the first file | 0.05, 0.05 | 0.1, 0.1 |
 
-With five nodes at 48,000/s, drafts' allocations kept a core for over 4 ms 35 times in 4 s before, and never after. The trades' p99 was 16.2 and 11.8 ms, in one run each, which proves nothing.
+With five nodes at 48,000/s, drafts' allocations kept a core for over 4 ms 28 times in 4 s before, and never after. The trades' p99 was 16.2 and 11.8 ms, in one run each, which proves nothing. The second build also had the two changes below. In a later run the machine was out of memory, and 8 such stretches came back.
 
 **Wrong guesses.**
 - I first let it give way as a job does, with 100 ms in hand, and left it with the log's keeper. Drafts ran out: by the fifth second they had taken 369 MiB, against 605. Entries were then logged whole, so the keeper had more segments to fill with zeros, and still less time for drafts. That run had a p99 of 69 ms. Now it gives way for at most twice as long as it works, and drafts have a goroutine of their own. They then took 667.
