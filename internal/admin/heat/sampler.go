@@ -1,6 +1,8 @@
 package heat
 
 import (
+	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -35,29 +37,27 @@ type Sampler struct {
 type window struct {
 	began    time.Duration
 	halvings int
-	samples  [][]name
+	samples  []sample
 	// nameBytes is the sum of their partitionBytes.
 	nameBytes int
 }
 
-func (w *window) add(sample []name) {
-	w.samples, w.nameBytes = append(w.samples, sample), w.nameBytes+partitionBytes(sample)
+// sample is one object without pointers, since every replica takes hundreds in each period.
+type sample struct {
+	// encoded has a partition and a key in turn. A partition is empty if it is the one before.
+	encoded        string
+	partitionBytes int
+}
+
+func (w *window) add(s sample) {
+	w.samples, w.nameBytes = append(w.samples, s), w.nameBytes+s.partitionBytes
 	if count := len(w.samples); count == mostSamples || w.nameBytes > mostNameBytes {
 		rand.Shuffle(count, func(i, j int) { w.samples[i], w.samples[j] = w.samples[j], w.samples[i] })
 		for _, dropped := range w.samples[count/2:] {
-			w.nameBytes -= partitionBytes(dropped)
+			w.nameBytes -= dropped.partitionBytes
 		}
 		w.samples, w.halvings = slices.Delete(w.samples, count/2, count), w.halvings+1
 	}
-}
-
-func partitionBytes(sample []name) (bytes int) {
-	for _, n := range sample {
-		if n.key == "" {
-			bytes += len(n.partition)
-		}
-	}
-	return bytes
 }
 
 // Note takes a batch of so many calls. It asks only for the requests that it samples.
@@ -70,41 +70,59 @@ func (s *Sampler) Note(calls int, request func(i int) []byte) {
 
 // take returns the distance to the next sample. It is random, since even steps could fall in with a pattern.
 func (s *Sampler) take(request []byte) (distance int) {
-	names := namesIn(request)
+	taken := sampleOf(request)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.latest.add(names)
+	s.latest.add(taken)
 	return 1 + rand.IntN(2<<s.latest.halvings-1)
 }
 
-// namesIn returns the partitions and the first keys of a request, each once. The request need not be valid.
-func namesIn(encoded []byte) []name {
+// sampleOf takes the partitions and the first keys of a request, which need not be valid.
+func sampleOf(request []byte) (s sample) {
 	var r wire.Request
-	if r.Decode(encoded) != nil || len(r.Partition) > wire.MaxPartition {
-		return nil
+	if r.Decode(request) != nil || len(r.Partition) > wire.MaxPartition {
+		return s
 	}
-	var few [2*mostKeys + 1]name
-	names := few[:0]
-	add := func(n name) {
-		if !slices.Contains(names, n) {
-			names = append(names, n)
+	var (
+		room [1 << 10]byte
+		last []byte
+		op   wire.Op
+	)
+	b := room[:0]
+	add := func(partition, key []byte) {
+		if bytes.Equal(partition, last) {
+			partition = nil
+		} else {
+			last, s.partitionBytes = partition, s.partitionBytes+len(partition)
 		}
+		b = wire.AppendBytes(wire.AppendBytes(b, partition), key[:min(len(key), KeyBytes)])
 	}
-	home := string(r.Partition)
-	add(name{partition: home})
-	var op wire.Op
+	add(r.Partition, nil)
 	for d, left := wire.NewDecoder(r.Ops), mostKeys; d.More() && left > 0; left-- {
 		if op.Decode(&d); d.Err() != nil || len(op.Partition) > wire.MaxPartition {
 			break
 		}
-		partition := home
-		if len(op.Partition) > 0 {
-			partition = string(op.Partition)
-			add(name{partition: partition})
+		if len(op.Partition) == 0 {
+			op.Partition = r.Partition
 		}
-		add(name{partition, string(op.Key[:min(len(op.Key), KeyBytes)])})
+		add(op.Partition, op.Key)
 	}
-	return slices.Clone(names)
+	s.encoded = string(b)
+	return s
+}
+
+// appendNames adds the partitions and the keys, each once.
+func (s sample) appendNames(names []name) []name {
+	first, partition := len(names), ""
+	for d := wire.NewDecoder([]byte(s.encoded)); d.More(); {
+		partition = cmp.Or(string(d.Bytes()), partition)
+		for _, n := range [...]name{{partition: partition}, {partition, string(d.Bytes())}} {
+			if !slices.Contains(names[first:], n) {
+				names = append(names, n)
+			}
+		}
+	}
+	return names
 }
 
 // Advance tells the time, on a monotonic clock.
@@ -129,7 +147,11 @@ func (s *Sampler) AddTo(t *Tally) {
 	for _, w := range windows {
 		// A name's first sample shows only one call. Among many cold names, some are always sampled.
 		seen := map[name]bool{}
-		for _, n := range slices.Concat(w.samples...) {
+		var names []name
+		for _, taken := range w.samples {
+			names = taken.appendNames(names)
+		}
+		for _, n := range names {
 			calls := 1
 			if seen[n] {
 				calls <<= w.halvings

@@ -3,6 +3,7 @@ package heat
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -87,5 +88,20 @@ func TestLongNamesMakeTheSampleSmaller(t *testing.T) {
 	}
 	if got := spotsOf(&s).Partitions[0]; string(got.Partition) != hot || got.Calls < 10_000 {
 		t.Errorf("the partition shows %.0f of 100,000 calls", got.Calls)
+	}
+}
+
+func TestASampleIsOneObjectWithEachNameOnce(t *testing.T) {
+	r := wire.Request{Kind: wire.KindRead, Partition: []byte("home")}
+	for _, op := range [][2]string{{"", "a"}, {"guest", "a"}, {"guest", "b"}, {"", "a"}, {"", "c"}} {
+		r.Ops = (&wire.Op{Code: wire.OpGet, Partition: []byte(op[0]), Key: []byte(op[1])}).Append(r.Ops)
+	}
+	call := r.Append(nil)
+	want := []name{{"home", ""}, {"home", "a"}, {"guest", ""}, {"guest", "a"}, {"guest", "b"}, {"home", "c"}}
+	if got := sampleOf(call).appendNames(nil); !slices.Equal(got, want) {
+		t.Errorf("the sample has %q", got)
+	}
+	if objects := testing.AllocsPerRun(100, func() { sampleOf(call) }); objects > 1 {
+		t.Errorf("a sample takes %.0f objects", objects)
 	}
 }
