@@ -44,10 +44,17 @@ func (s *Set) logCrowded() bool { return s.LogCrowded != nil && s.LogCrowded() }
 // the append. Otherwise enough cores could all see the same room, and pass the log's limit together.
 // Nothing between the two waits for the disk, so neither does beginAppend.
 func (s *Set) beginAppend(bytes int) {
-	_ = s.appending.Acquire(context.Background(), int64(min(bytes, largestAppend))) // the context never ends
+	// Most messages have no entry, and need not take the lock from another core.
+	if bytes > 0 {
+		_ = s.appending.Acquire(context.Background(), int64(min(bytes, largestAppend))) // the context never ends
+	}
 }
 
-func (s *Set) endAppend(bytes int) { s.appending.Release(int64(min(bytes, largestAppend))) }
+func (s *Set) endAppend(bytes int) {
+	if bytes > 0 {
+		s.appending.Release(int64(min(bytes, largestAppend)))
+	}
+}
 
 // whenLogHasRoom runs task in a step in which the log is not crowded. What was true before that step, such as when
 // a fetch began, says nothing: all the node's replicas may have seen the same room.
