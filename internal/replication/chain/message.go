@@ -3,6 +3,7 @@ package chain
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
@@ -81,6 +82,7 @@ func (m *Message) Append(b []byte) []byte {
 		for _, opening := range m.Table {
 			b = appendSeqs(binary.AppendUvarint(b, uint64(opening.Epoch)), opening.Seq)
 		}
+		b = slices.Grow(b, m.roomForPayloads())
 		for i, payload := range m.Payloads {
 			if len(m.Sums) > 0 {
 				b = binary.LittleEndian.AppendUint32(b, uint32(m.Sums[i])^m.lowNumber(i))
@@ -99,6 +101,15 @@ func (m *Message) Append(b []byte) []byte {
 		b = appendSeqs(binary.AppendUvarint(b, uint64(m.Round)), m.Commit, m.Floor)
 	}
 	return b
+}
+
+// roomForPayloads spares the frame a growth by quarters, which leaves four times its size in garbage.
+func (m *Message) roomForPayloads() (bytes int) {
+	const sumAndLength = 4 + binary.MaxVarintLen32
+	for _, payload := range m.Payloads {
+		bytes += sumAndLength + len(payload)
+	}
+	return bytes
 }
 
 func (m *Message) lowNumber(i int) uint32 { return uint32(m.First) + uint32(i) }

@@ -193,6 +193,7 @@ func (l *Log) Drafts(id cluster.ShardID, through cluster.Seq) (lent []packs.Draf
 		d := s.drafts[0]
 		s.drafts = slices.Delete(s.drafts, 0, 1)
 		next := packs.Draft{Path: l.draftPath(d.id), Size: uint32(roundUp(int(d.used), blockSize))}
+		next.Values = make([]packs.Drafted, 0, len(d.values))
 		for _, v := range d.values {
 			// The entries that are held are on the epoch table, as the applied ones are. A dropped entry may have had the same names.
 			if v.entry.Seq <= through && s.index.has(v.entry) {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -214,8 +215,10 @@ func (l *Log) zerosNeed() background.Need {
 	return need
 }
 
+var zeroChunk = sync.OnceValue(func() []byte { return alignedBuffer(chunkSize) })
+
 func (l *Log) writeZeros(h vfs.File, start, size uint32) error {
-	zeros, job := alignedBuffer(int(min(size, chunkSize))), l.zeros.NewJob(context.Background())
+	zeros, job := zeroChunk(), l.zeros.NewJob(context.Background())
 	for at := start; at < size; at += chunkSize {
 		if err := job.InTurn(func() error {
 			_, err := h.WriteAt(zeros[:min(size-at, chunkSize)], int64(at))
