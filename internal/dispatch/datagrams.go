@@ -46,6 +46,14 @@ func (n *link) joinDatagrams(conn net.Conn, asked *informant, fail func(error)) 
 	return g
 }
 
+// datagramSession may return nil.
+func (n *link) datagramSession() *datagram.Session {
+	if g := n.datagrams.Load(); g != nil {
+		return g.session
+	}
+	return nil
+}
+
 // end returns when the last answer has been handed on. g may be nil.
 func (g *datagrams) end() {
 	if g != nil {
@@ -64,9 +72,6 @@ func (g *datagrams) Receive(frames []byte, now time.Time) {
 	}
 	r.Delivered()
 }
-
-// hasUnread reports whether answers may wait for this process. g may be nil.
-func (g *datagrams) hasUnread() bool { return g != nil && g.session.HasUnread() }
 
 // Fail implements datagram.Owner.
 func (g *datagrams) Fail(err error) { g.answers.fail(err) }
@@ -97,31 +102,38 @@ func (n *link) addControls() {
 	g.controls = nil
 }
 
-// longestCheckAfter bounds what a loss costs while all answers are slow.
-const longestCheckAfter = 500 * time.Millisecond
+const (
+	// longestCheckAfter bounds what a loss costs while all answers are slow.
+	longestCheckAfter = 500 * time.Millisecond
+	// lossyCheckAfter keeps up with TCP, which on a busy stream finds a loss by the packets that follow it.
+	lossyCheckAfter = time.Millisecond
+)
 
 // usualTime is how long a link's attempts have lately taken, as TCP estimates it. An update that is lost in a race does no harm.
 type usualTime struct{ mean, spread atomic.Int64 }
 
 // checkAfter is the age from which an attempt is late. It grows with the delays, so that an overload brings no checks.
-func (u *usualTime) checkAfter() time.Duration {
-	return min(max(time.Duration(u.mean.Load()+4*u.spread.Load()), datagram.CheckAfter), longestCheckAfter)
+func (u *usualTime) checkAfter(least time.Duration) time.Duration {
+	return min(max(time.Duration(u.mean.Load()+4*u.spread.Load()), least), longestCheckAfter)
 }
 
 // note lets one slow answer little more than double checkAfter, since it may have waited for a lock or a failover.
 func (u *usualTime) note(took time.Duration) {
 	mean, spread := u.mean.Load(), u.spread.Load()
-	off := int64(min(took, 2*u.checkAfter())) - mean
+	off := int64(min(took, 2*u.checkAfter(datagram.CheckAfter))) - mean
 	u.mean.Store(mean + off/8)
 	u.spread.Store(spread + (max(off, -off)-spread)/4)
 }
 
-// checksAt returns when an attempt that begins now is late, or never if none can be lost.
-func (n *link) checksAt(now instant) instant {
-	if n.datagrams.Load() == nil {
+// checksAt returns when an attempt that begins now is late, or never if there is no session.
+func (n *link) checksAt(s *datagram.Session, now instant) instant {
+	switch {
+	case s == nil:
 		return never
+	case s.Lossy():
+		return now + n.usual.checkAfter(lossyCheckAfter)
 	}
-	return now + n.usual.checkAfter()
+	return now + n.usual.checkAfter(datagram.CheckAfter)
 }
 
 // isLate reports whether the link should check for losses, and plans the next look. An attempt that
@@ -130,20 +142,14 @@ func (l *lane) isLate(now instant) bool {
 	if l.sent.Len() == 0 || now < l.checkAt {
 		return false
 	}
+	session := l.link.datagramSession()
 	for _, oldest := range l.sent.all() {
-		l.checkAt = l.link.checksAt(oldest.sentAt)
+		l.checkAt = l.link.checksAt(session, oldest.sentAt)
 		break
 	}
 	if now < l.checkAt {
 		return false
 	}
-	l.checkAt = l.link.checksAt(now)
+	l.checkAt = l.link.checksAt(session, now)
 	return true
-}
-
-// check has the session find out what is lost. That costs nothing if no datagram has left since the last time.
-func (n *link) check() {
-	if g := n.datagrams.Load(); g != nil {
-		g.session.Check()
-	}
 }

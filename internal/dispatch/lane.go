@@ -277,7 +277,7 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 		transport.EndFrame(b[start:])
 		by.unanswered.Add(int64(l.sent.Len() - sentBefore))
 		if sentBefore == 0 {
-			l.checkAt, l.touches = by.checksAt(now), by.writer.touches(b)
+			l.checkAt, l.touches = by.checksAt(by.writer.session, now), by.writer.touches(b)
 		}
 	}
 	l.schedule(now)

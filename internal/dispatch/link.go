@@ -218,7 +218,7 @@ func (n *link) dropIfSilent(inFlight bool, now instant) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	// Bytes that lie unread show that this process is late. A handshake would make it later.
-	if n.conn != nil && !transport.HasUnread(n.conn) && !n.datagrams.Load().hasUnread() {
+	if n.conn != nil && !transport.HasUnread(n.conn) && !n.datagramSession().HasUnread() {
 		n.hangUp(errSilent)
 	}
 }

@@ -86,11 +86,9 @@ func (r *reader) Frame(shard cluster.ShardID, body []byte, in *buffer.Buffer) {
 	case len(body) == 0:
 		r.link.progress.heardSignOfLife(wire.Intake(shard), r.now)
 	case shard == datagram.ControlShard:
-		if g := r.link.datagrams.Load(); g != nil {
-			// The session may wait for its own reader.
-			r.Delivered()
-			g.session.Control(body)
-		}
+		// The session may wait for its own reader.
+		r.Delivered()
+		r.link.datagramSession().Control(body)
 	case len(body) < wire.Large:
 		r.small(body)
 	default:

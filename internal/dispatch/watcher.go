@@ -129,7 +129,7 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 			trouble.add(report.link, report.quiet)
 		}
 		if report.late {
-			report.link.check()
+			report.link.datagramSession().Check()
 		}
 		if report.link != nil {
 			report.link.dropIfSilent(report.inFlight, now)

@@ -159,7 +159,7 @@ func (n *link) addFrame(shard cluster.ShardID, body []byte) {
 func (n *link) write(ctx context.Context, conn net.Conn) error {
 	pause := time.NewTimer(never)
 	defer pause.Stop()
-	n.writer.use(conn, n.datagrams.Load(), pause)
+	n.writer.use(conn, n.datagramSession(), pause)
 	defer n.writer.use(nil, nil, nil)
 	for {
 		if err := n.writeReady(); err != nil {
@@ -174,14 +174,11 @@ func (n *link) write(ctx context.Context, conn net.Conn) error {
 	}
 }
 
-func (w *writer) use(conn net.Conn, g *datagrams, pause *time.Timer) {
+func (w *writer) use(conn net.Conn, session *datagram.Session, pause *time.Timer) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.conn, w.pause, w.lanes, w.unsent, w.nextAt = conn, pause, nil, nil, 0
+	w.conn, w.session, w.pause, w.lanes, w.unsent, w.nextAt = conn, session, pause, nil, nil, 0
 	w.slack.Store(0)
-	if w.session = nil; g != nil {
-		w.session = g.session
-	}
 	w.layers = transport.WritingLayers(conn)
 }
 

@@ -171,7 +171,11 @@ func (s *Served) reportLocked() []byte {
 			p.set(wanted)
 		default:
 			missed = missed || p.is(relayed) && !p.is(doubled)
-			report, repaired = p.appendStreamed(report), repaired+1
+			// The client takes it for lost unless its datagram comes too.
+			leaves := p.is(unsent)
+			if report, repaired = p.appendStreamed(report), repaired+1; leaves {
+				p.set(unsent)
+			}
 		}
 	}
 	if s.owesReport = false; missed {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/base/cpu/prefetch"
@@ -21,6 +22,8 @@ const (
 	// a row are too much, and in the long run one call in ten. A socket that overflows in a stall is only one.
 	lossWeight  = 10
 	mostTrouble = 25
+	// A path is lossy for about so many answers after a loss.
+	lossyFor = 500
 	// A parcel that is found missing after this long ends the stream instead. Its calls have most likely been given up,
 	// and their callers would not expect them to run now. Any that still wait are sent again, as after any such end.
 	longestRepair = 2 * time.Second
@@ -45,6 +48,10 @@ type Session struct {
 	heardOthers bool
 	// trouble weighs the recent losses, and answers counts those that have come since the last rest.
 	trouble, answers int
+	// lossy is for how many more answers the path is so. It changes under mu.
+	lossy atomic.Int32
+	// overtaken counts the parcels that were all that the last report showed as lost, and whose datagrams have not come since.
+	overtaken int
 
 	// own is the address that the client believes it has.
 	own             address
@@ -182,6 +189,9 @@ func (s *Session) takeReport(node receipts, parcels []byte) error {
 			}
 		}
 	}
+	if s.overtaken = lostAnswers; len(repair) > 1 {
+		s.overtaken = 0
+	}
 	// After a failure no check may follow, since the node would then ask for nothing.
 	if s.checking = err != nil; lostAnswers > 0 || len(repair) > 1 {
 		s.troubleLocked()
@@ -193,7 +203,25 @@ func (s *Session) takeReport(node receipts, parcels []byte) error {
 	return err
 }
 
+// Lossy reports whether datagrams have lately been lost, so that an early check is worth its cost.
+func (s *Session) Lossy() bool { return s != nil && s.lossy.Load() > 0 }
+
+// answeredLocked takes a parcel that has come in a datagram. A report that has only passed its datagrams, as in a late process, has shown no loss.
+func (s *Session) answeredLocked(isNew bool) {
+	less, lessLossy := 1, int32(1)
+	if !isNew && s.overtaken > 0 {
+		if s.overtaken--; s.overtaken == 0 {
+			less, lessLossy = lossWeight, lossyFor
+		}
+	}
+	s.trouble, s.answers = max(s.trouble-less, 0), min(s.answers+1, soundAfter)
+	if lossy := s.lossy.Load(); lossy > 0 {
+		s.lossy.Store(max(lossy-lessLossy, 0))
+	}
+}
+
 func (s *Session) troubleLocked() {
+	s.lossy.Store(min(s.lossy.Load()+lossyFor, 2*lossyFor))
 	if s.trouble += lossWeight; s.trouble <= mostTrouble || !s.usable {
 		return
 	}
@@ -275,7 +303,7 @@ func (s *Session) takeParcel(content []byte, byRelay bool, now time.Time) error 
 		_, err = s.acknowledgeLocked(acknowledged)
 	}
 	s.heardOthers = s.heardOthers || byRelay
-	s.trouble, s.answers = max(s.trouble-1, 0), min(s.answers+1, soundAfter)
+	s.answeredLocked(isNew)
 	s.mu.Unlock()
 	if isNew && err == nil {
 		s.owner.Receive(frames, now)
