@@ -121,9 +121,8 @@ func (h *Head) vote(held *Hold) {
 	}
 	h.send(&Message{
 		Verb: Vote, Urgent: held.urgent, To: held.Label.Home(), From: held.Partition, Name: held.Name, Voucher: held.Voucher,
-		Leaders: held.leaders, Body: reply, ReplySize: held.leftOut,
+		Leaders: held.leaders, Body: reply, ReplySize: held.leftOut, keepsOrder: held.sentLong,
 	}, &held.repeater)
-	h.mail.Committed.last().keepsOrder = held.sentLong
 }
 
 // urge asks for the end of the younger holds that are in a call's way. Calls of the same age give way to neither, until one's patience ends.

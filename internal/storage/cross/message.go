@@ -63,6 +63,9 @@ type Message struct {
 	// Body is the part's request in a Prepare, its reply in a Vote, and the moved values in a Commit.
 	// A Vote has none if its head has inherited the hold.
 	Body []byte
+
+	// keepsOrder says that it must not overtake an earlier one. It is not encoded.
+	keepsOrder bool
 }
 
 // These share the first byte with the verb.
@@ -161,7 +164,7 @@ type Letter struct {
 	Unhurried bool
 	// vote is set if it may be taken back.
 	vote *whereabouts
-	// keepsOrder says that it must not overtake an earlier one. entrusted is set by Outbox.Entrust.
+	// keepsOrder is the message's. entrusted is set by Outbox.Entrust.
 	keepsOrder, entrusted bool
 }
 
@@ -195,7 +198,7 @@ func (h *Head) send(m *Message, r *repeater) {
 	if m.Time = h.time; r != nil {
 		m.Repeated, *r = r.sent, repeater{h.arrival(m, r.copies) + h.patience(), true, min(r.copies+1, mostCopies)}
 	}
-	letter := Letter{To: cluster.HashOfBytes(m.To), Body: m.Append(h.chunk), Repeated: m.Repeated, Unhurried: m.Verb == Done}
+	letter := Letter{To: cluster.HashOfBytes(m.To), Body: m.Append(h.chunk), Repeated: m.Repeated, Unhurried: m.Verb == Done, keepsOrder: m.keepsOrder}
 	if size := len(letter.Body); size <= cap(h.chunk) {
 		h.chunk = letter.Body[size:]
 	}

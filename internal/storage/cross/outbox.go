@@ -8,8 +8,6 @@ type Outbox struct{ letters []Letter }
 // Empty reports whether there is none.
 func (o Outbox) Empty() bool { return len(o.letters) == 0 }
 
-func (o Outbox) last() *Letter { return &o.letters[len(o.letters)-1] }
-
 // Entrust offers take the letters that a call waits for, and that whoever first knows of the entry's commit may send.
 // The head keeps a vote that it may take back, and a repeat, which must find its own way.
 func (o Outbox) Entrust(take func(*Letter) bool) {

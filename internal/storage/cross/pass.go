@@ -30,7 +30,7 @@ const (
 func (h *Head) voteForNow(held *Hold, repeated bool) {
 	held.sent = repeated
 	h.vote(held)
-	letter := h.mail.Committed.last()
+	letter := &h.mail.Committed.letters[len(h.mail.Committed.letters)-1]
 	letter.vote = new(kept)
 	held.onlyVote, held.votedIn, held.repeated = letter.vote, h.mailings, repeated
 }
