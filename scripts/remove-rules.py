@@ -62,7 +62,7 @@ RULES = {
     "follower-awaits-decision": (CROSS + "follow.go", "a.leaders+1", "a.leaders"),
     "follower-ends-with-leader": (CROSS + "follow.go", "case f.voucher != decided:", "case false:"),
     "leader-must-be-known": (CROSS + "follow.go", "h.Committed(name, voucher) == nil", "false"),
-    "follower-applies-later": (STORE + "guest.go", "if x.head.MustWait(held) {", "if false {"),
+    "follower-applies-later": (STORE + "guest.go", "x.head.MustWait(t, held) {", "false {"),
     "follower-reads-nothing": (CROSS + "follow.go", " || a.Mode == Reads || b.Mode == Reads", ""),
     "pass-needs-kept-vote": (CROSS + "pass.go", " || *held.onlyVote != kept", ""),
     "pass-recalls-vote": (CROSS + "pass.go", "*held.onlyVote = recalled", ""),

@@ -13,7 +13,7 @@ import (
 //
 //   - It runs as if they had applied, and its vote names them.
 //   - The home counts that vote only once it has decided all of them. If one ends in any other way, so does the follower's attempt.
-//   - The guest applies them in the order of their vouchers, and ends the followers of one that is aborted.
+//   - The guest applies them in the order of their vouchers, however their Commits arrive, and ends the followers of one that is aborted.
 //
 // A get or a condition must wait, since it could show a version or a moved value that does not exist yet.
 
@@ -67,9 +67,16 @@ func (h *Hold) Change(key []byte, v *wire.Value) {
 	}
 }
 
-// MustWait reports whether a hold follows one that has not ended.
-func (t *Table) MustWait(held *Hold) bool {
-	return held.Follows && t.holds.find(held.Partition, held.Uses, held.follows) != nil
+// MustWait reports whether a hold follows one that has not ended. If so, the turn of its Commit stands behind that one.
+func (h *Head) MustWait(t *Turn, held *Hold) bool {
+	if !held.Follows {
+		return false
+	}
+	leader := h.holds.find(held.Partition, held.Uses, held.follows)
+	if leader != nil {
+		t.joinLine(&leader.behind)
+	}
+	return leader != nil
 }
 
 func (h *Hold) follows(other *Hold) bool {

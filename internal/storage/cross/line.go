@@ -3,6 +3,7 @@ package cross
 import "example.com/catena/internal/base/protocol/wire"
 
 // A call that is blocked stands behind one thing in its way: a hold, or for a Prepare an older call.
+// A Commit stands behind a hold that its own follows, but wants no keys, and so is not inLine.
 // Nothing looks at it until that has gone, so the end of a hold costs no more with thousands waiting than with a few.
 
 // line is a list of turns in no order. A turn is in at most one.
@@ -126,9 +127,8 @@ func (h *Head) getStuck(t *Turn) {
 }
 
 func (h *Head) leaveLine(t *Turn) {
-	if t.inLine() {
+	if t.joinLine(nil); t.inLine() {
 		h.waiters.remove(&t.wants)
-		t.joinLine(nil)
 		h.stir(&t.behind)
 	}
 }
@@ -136,7 +136,7 @@ func (h *Head) leaveLine(t *Turn) {
 // wakeStirred leaves out the calls that are awake, since they queue again if they must.
 func (h *Head) wakeStirred(most int) {
 	for t := h.stirred.first; t != nil && h.work() < most; t = h.stirred.first {
-		if t.joinLine(nil); t.asleep && !h.standBehind(t) {
+		if t.joinLine(nil); t.asleep && (!t.inLine() || !h.standBehind(t)) {
 			h.wake(t)
 		}
 	}

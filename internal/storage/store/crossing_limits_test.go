@@ -7,6 +7,7 @@ import (
 
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
+	"example.com/catena/internal/storage/cross"
 )
 
 // leastRoom is what a replica gives the calls that wait, on a node with little memory for each shard.
@@ -84,4 +85,28 @@ func TestAConditionOnADueKeyFollowsNoHold(t *testing.T) {
 	o.want(renewal, wire.Applied, 0)
 	o.want(rival, wire.Refused, wire.ReasonVersionDiffers)
 	o.wantNothingPending()
+}
+
+// No time passes, so no Commit is repeated.
+func TestCommitsThatOvertakeTheirLeadersWaitForThem(t *testing.T) {
+	o := newOffice(t)
+	const calls = 20
+	// Prepares that waited for the disk would lose their order.
+	o.begin("p", add("gold", 1))
+	for range calls {
+		o.begin("house", in("p", add("gold", 1)))
+	}
+	o.carry()
+	o.carry()
+	commits := o.mail
+	if len(commits) != calls {
+		t.Fatalf("the home has sent %d Commits", len(commits))
+	}
+	for i := range commits {
+		o.mail = []cross.Message{commits[calls-1-i]}
+		o.carryAll()
+	}
+	if o.Pending().Holds != 0 || o.get("gold").Counter != 1+calls {
+		t.Errorf("the guest has %+v and %+v", o.Pending(), o.get("gold"))
+	}
 }
