@@ -10,16 +10,15 @@ const (
 	// periodPerStream is for one core. It is about twice what a stream's two packets cost.
 	periodPerStream = 50 * time.Microsecond
 	longestPeriod   = time.Millisecond
-	// seatedPeriod is the longest with several seats. Those have their cores anyway, and lengthen a round as far as its tasks need.
-	seatedPeriod = 750 * time.Microsecond
-	// It applies from so many cores in use. Its own cost would keep a node on two seats whose work fits on one.
-	seatedPeriodFrom = 1.4
 	// busyPeriod is the least for a busy node, whose steps and syncs gain from a clock however few streams it has (journal/two-rounds.md).
 	busyPeriod = 600 * time.Microsecond
+	// With several seats the streams ask for no more than that: the loops have their cores anyway, and lengthen a round as far as its tasks need.
+	// This applies from so many cores in use. Its own cost would keep a node on two seats whose work fits on one.
+	seatedPeriodFrom = 1.25
 	// A node near its limit has longer rounds still, which leave its cores some idle time for flushes and collections.
 	// The period rises to limitPeriod between these shares of its cores (journal/pace-of-a-crowd.md).
 	limitPeriod        = 1400 * time.Microsecond
-	nearLimit, atLimit = 0.7, 0.9
+	nearLimit, atLimit = 0.75, 0.95
 	// Behind a queue in the network, the period is half of what that adds to a round trip, up to latePeriod.
 	// The rounds of a link's two ends add about one period themselves, which so cannot keep itself up.
 	latePeriod = 10 * time.Millisecond
@@ -64,7 +63,7 @@ func (p *pace) next(now time.Time, weight, streams int) time.Duration {
 	p.at, p.weight = now, p.weight+part*(counted-p.weight)
 	full := min(time.Duration(streams)*periodPerStream/time.Duration(max(p.cores, 1)), longestPeriod)
 	if p.seats > 1 && p.inUse >= seatedPeriodFrom {
-		full = min(full, seatedPeriod)
+		full = min(full, busyPeriod)
 	}
 	full = max(full, min(p.delay/2-longestPeriod, latePeriod))
 	period := time.Duration(float64(full) * ramp(p.weight, 0, fullPeriodWeight))

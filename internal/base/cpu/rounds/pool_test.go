@@ -216,7 +216,7 @@ func TestANodeNearItsLimitHasLongerRoundsUnlessItsCallersWait(t *testing.T) {
 		weight int
 		want   time.Duration
 	}{
-		{2.4, 100 * CallWeight, busyPeriod}, {3.2, 100 * CallWeight, (busyPeriod + limitPeriod) / 2}, {4, 100 * CallWeight, limitPeriod},
+		{2.4, 100 * CallWeight, busyPeriod}, {3.4, 100 * CallWeight, (busyPeriod + limitPeriod) / 2}, {4, 100 * CallWeight, limitPeriod},
 		{4, 20 * CallWeight, busyPeriod}, {4, 300 * AwaitedCallWeight, busyPeriod}, {4, CallWeight, 0},
 	} {
 		if period := settle(&pace{cores: 4, seats: 4, busy: true, inUse: c.inUse}, c.weight, 4); period != c.want {
@@ -245,10 +245,10 @@ func TestOnlyManyCallsOnManyStreamsAreClocked(t *testing.T) {
 	if p.seats, p.inUse = 2, 1.1; after(1000*CallWeight, 1000) != longestPeriod {
 		t.Error("a second seat that is hardly needed has shortened the period")
 	}
-	if p.inUse = seatedPeriodFrom; after(1000*CallWeight, 1000) != seatedPeriod || after(1000*CallWeight, 4) != busyPeriod {
+	if p.inUse = seatedPeriodFrom; after(1000*CallWeight, 1000) != busyPeriod || after(1000*CallWeight, 4) != busyPeriod {
 		t.Error("several seats must shorten the longest period, and no other")
 	}
-	for delay, want := range map[time.Duration]time.Duration{3 * longestPeriod: seatedPeriod, 10 * longestPeriod: 4 * longestPeriod, time.Hour: latePeriod} {
+	for delay, want := range map[time.Duration]time.Duration{3 * longestPeriod: busyPeriod, 10 * longestPeriod: 4 * longestPeriod, time.Hour: latePeriod} {
 		if p.delay = delay; after(1000*CallWeight, 1000) != want || after(0, 1000) != 0 {
 			t.Errorf("with a delay of %v the period must be %v, unless no call is in progress", delay, want)
 		}
