@@ -14,7 +14,7 @@ const garbage, garbageAtStart = 400, 25
 
 // A collection takes all idle cores for some milliseconds however small the heap is, and the tables
 // are not on it. So a small heap may have this part of the budget in garbage, up to ampleGarbage.
-const garbageInBudget, ampleGarbage = 6, int64(bytesize.GiB)
+const garbageInBudget, ampleGarbage = 3, int64(bytesize.GiB)
 
 // garbagePercent goes in steps of a quarter, since each change stops all goroutines.
 func (b budget) garbagePercent(live int64) int {
