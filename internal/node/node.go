@@ -210,15 +210,11 @@ func (n *node) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var relay func([]byte)
-	if n.datagrams != nil {
-		relay = n.datagrams.Relay
-	}
 	n.replicas, err = replica.Start(ctx, replica.Options{
 		Self: n.self, Machine: machine, Sizes: replica.UsualSizes, Ledger: n.memory,
 		Rounds: n.rounds, Datagrams: n.datagrams, Peers: n.mesh, Doubts: n.mesh.Doubts, Locate: n.locate, ConfigOf: n.configOf, Fatal: n.fatal, Logger: n.logger,
 		ClockDoubt: n.agent.ClockDoubt, ClockLag: n.agent.ClockLag, ClockLead: n.agent.ClockLead, ClusterTime: n.agent.ClusterTime, LogCrowded: n.log.Crowded, Bystander: n.bystander,
-		SlowCall: n.SlowCall, Relay: relay,
+		SlowCall: n.SlowCall, Relay: n.datagrams.Relay,
 		Report: func(r cluster.Report) {
 			aside.note(n.self.Run, r)
 			n.agent.Report(r)

@@ -61,7 +61,7 @@ func (c *client) Seal(b []byte, _ cluster.ShardID, answers []byte) []byte {
 }
 
 // relay gives clients their answers from a tail, also if their head has died.
-func (p *process) relay(sealed []byte) {
+func (p *process) relay(sealed []byte) bool {
 	for runs := wire.NewDecoder(sealed); runs.More(); {
 		run := p.network.sealed[runs.Uvarint()]
 		for d := wire.NewDecoder(run.answers); d.More(); {
@@ -69,6 +69,7 @@ func (p *process) relay(sealed []byte) {
 			p.takeRelayed(run.client.attempts[tag], reply)
 		}
 	}
+	return true
 }
 
 func (p *process) takeRelayed(a *attempt, reply []byte) {

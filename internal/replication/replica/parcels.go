@@ -18,7 +18,7 @@ import (
 //   - The head sends whatever it has no receipt for. So any member may drop a parcel, and a lost receipt makes only doubles.
 //
 // A parcel is the entry's position, the letters, each with its hash and length, an empty one, and the sealed answers.
-// A receipt is the position.
+// A receipt is the position, and whether all the answers have left too.
 
 // mostInParcel leaves with the head what would hold up an entry.
 const mostInParcel = wire.Large
@@ -68,7 +68,6 @@ func (r *replica) receiveParcel(parcel []byte) {
 	case !full:
 	case next != r.set.Self:
 		r.sendLetter(next, r.shard, envelope{parcelKind, parcel}, false)
-	case r.set.Relay == nil:
 	case at.Compare(ps.newest) > 0 && at.Seq > r.chain.Progress().Commit && len(ps.waiting) < r.set.share():
 		ps.waiting, ps.newest = wire.AppendBytes(ps.waiting, parcel), at
 	}
@@ -95,8 +94,7 @@ func (r *replica) openParcels(committed cluster.Position) {
 				r.post([]cross.Letter{{To: cluster.Hash(binary.LittleEndian.Uint64(to)), Body: body}})
 			}
 		}
-		r.set.Relay(d.Rest())
-		ps.making = appendPosition(ps.making[:0], at)
+		ps.making = wire.AppendBool(appendPosition(ps.making[:0], at), r.set.Relay != nil && r.set.Relay(d.Rest()))
 		r.sendLetter(r.members()[0].Peer, r.shard, envelope{receiptKind, ps.making}, false)
 	}
 	ps.waiting = slices.Delete(ps.waiting, 0, opened)
@@ -106,6 +104,7 @@ func (r *replica) receiveReceipt(receipt []byte) {
 	d, proposed := wire.NewDecoder(receipt), r.writes.proposed
 	at := decodePosition(&d)
 	if i := slices.IndexFunc(proposed, func(p proposal) bool { return p.at == at }); i >= 0 {
-		proposed[i].delivered = true
+		proposed[i].letters.Delivered()
+		proposed[i].relayed = d.Bool()
 	}
 }

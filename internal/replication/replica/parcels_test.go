@@ -41,13 +41,14 @@ func newCourierRig(t *testing.T) *courierRig {
 	r.head, r.middle, r.tail = r.start("head"), r.start("middle"), r.start("tail")
 	for _, n := range []*testNode{r.head, r.middle, r.tail} {
 		n.Locate = func(cluster.Hash) *cluster.Config { return n.all()[0].config.Load() }
-		n.Relay = func(sealed []byte) {
+		n.Relay = func(sealed []byte) bool {
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			for d := wire.NewDecoder(sealed); d.More(); {
 				tag, _ := wire.DecodeAnswer(&d)
 				r.relayed[n.Self.Node] = append(r.relayed[n.Self.Node], tag)
 			}
+			return true
 		}
 	}
 	r.carry.Store(new(func(to cluster.NodeName, message []byte) []byte {

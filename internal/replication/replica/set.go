@@ -41,8 +41,8 @@ type Options struct {
 	Rounds *rounds.Pool
 	// Datagrams may be nil.
 	Datagrams *datagram.Hub
-	// Relay is datagram.Hub.Relay. If it is nil, the node sends nothing for the heads of its chains.
-	Relay func(sealed []byte)
+	// Relay is datagram.Hub.Relay. It may be nil.
+	Relay func(sealed []byte) (all bool)
 	Peers Peers
 	// Locate returns the newest configuration of the shard that is thought to own a hash. Either may be nil, and messages to other heads are then lost.
 	Locate func(cluster.Hash) *cluster.Config

@@ -75,8 +75,8 @@ type proposal struct {
 	answers front.Answers
 	letters cross.Outbox
 	moves   []move.Letter
-	// delivered says that the tail has sent what was in the entry's parcel.
-	delivered bool
+	// relayed says that the tail has sent the answers in the entry's parcel.
+	relayed bool
 	// then is set by proposeRecord.
 	then func(error)
 }
@@ -269,10 +269,8 @@ func (r *replica) committed(at cluster.Position) {
 		w.answerBytes -= w.proposed[0].answers.Bytes()
 		w.calls -= w.proposed[0].answers.Calls()
 		r.noteEntry(&w.proposed[0])
-		if p := &w.proposed[0]; p.delivered {
-			p.letters.Delivered()
-		} else {
-			p.answers.Reclaim()
+		if !w.proposed[0].relayed {
+			w.proposed[0].answers.Reclaim()
 		}
 		w.proposed[0].answers.Send(r.shard)
 		r.post(w.proposed[0].letters.Open())

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"example.com/catena/internal/base/cpu/rounds"
+	"example.com/catena/internal/base/cpu/spin"
 	"example.com/catena/internal/base/fault"
 	"example.com/catena/internal/base/memory/ledger"
 )
@@ -33,6 +34,10 @@ type Hub struct {
 	at       netip.Addr
 	// relays counts the calls of Relay, which take turns among the outlets.
 	relays atomic.Uint32
+
+	// provedAt counts the proved sessions of each IP address. mu comes after an outlet's and a session's.
+	mu       spin.Mutex
+	provedAt map[[16]byte]int
 }
 
 // Counts are those of a hub since its start.
@@ -58,7 +63,7 @@ func listen(at netip.AddrPort, pool *rounds.Pool, cores int, account *ledger.Acc
 	if !at.IsValid() || !supported {
 		return nil, errors.ErrUnsupported
 	}
-	h := &Hub{account: account, at: at.Addr()}
+	h := &Hub{account: account, at: at.Addr(), provedAt: map[[16]byte]int{}}
 	h.sessions.init()
 	// With a pair of tasks for every two cores, any node can spend all its time here.
 	inlets := make([]*inlet, min(max(cores/2, 1), mostSockets))
@@ -126,10 +131,22 @@ func (h *Hub) Grant(w http.ResponseWriter, r *http.Request) *Served {
 	}
 }
 
-// Relay sends, in this round, what Served.Entrust has appended on another node. It ignores what is malformed.
-func (h *Hub) Relay(sealed []byte) {
-	if h != nil && len(sealed) > 0 && fault.PathToClients().Sends() {
-		h.outlets[int(h.relays.Add(1))%len(h.outlets)].relay(sealed)
+// Relay sends, in this round, what Served.Entrust has appended on another node, and reports whether it takes all of that.
+// It leaves out the machines that have proved no path to this node: the same address may be a stranger's here.
+func (h *Hub) Relay(sealed []byte) (all bool) {
+	if h == nil || len(sealed) == 0 {
+		return len(sealed) == 0
+	}
+	return !fault.PathToClients().Sends() || h.outlets[int(h.relays.Add(1))%len(h.outlets)].relay(sealed)
+}
+
+// countProved adds a session of that address to those that are proved, or with a change of -1 takes it away.
+func (h *Hub) countProved(ip [16]byte, change int) {
+	h.Counts.Proved.Add(int64(change))
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.provedAt[ip] += change; h.provedAt[ip] == 0 {
+		delete(h.provedAt, ip)
 	}
 }
 

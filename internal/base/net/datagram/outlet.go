@@ -36,13 +36,25 @@ func (o *outlet) add(s *Served) {
 	o.task.WakeToAnswer()
 }
 
-func (o *outlet) relay(sealed []byte) {
+func (o *outlet) relay(sealed []byte) (all bool) {
 	o.mu.Lock()
-	if len(o.relayed) < mostRelayed {
-		o.relayed = append(o.relayed, sealed...)
+	o.hub.mu.Lock()
+	want := len(o.relayed) + len(sealed)
+	for len(sealed) >= relayHeader && len(o.relayed) < mostRelayed {
+		size, to := relayHeader+int(binary.LittleEndian.Uint16(sealed)), addressIn(sealed[2:])
+		if size > min(len(sealed), relayHeader+maxDatagram) {
+			break
+		}
+		if o.hub.provedAt[to.ip] > 0 {
+			o.relayed = append(o.relayed, sealed[:size]...)
+		}
+		sealed = sealed[size:]
 	}
+	all = len(o.relayed) == want
+	o.hub.mu.Unlock()
 	o.mu.Unlock()
 	o.task.WakeToAnswer()
+	return all
 }
 
 func (o *outlet) write(time.Time) {
@@ -70,20 +82,14 @@ func (o *outlet) write(time.Time) {
 const relayHeader = 2 + addressSize
 
 func (o *outlet) addRelayed(b []byte) (count uint64) {
-	for len(b) >= relayHeader {
-		size, to := int(binary.LittleEndian.Uint16(b)), addressIn(b[2:])
-		if b = b[relayHeader:]; size > min(len(b), maxDatagram) {
-			break
-		}
+	for ; len(b) > 0; count++ {
+		end, to := relayHeader+int(binary.LittleEndian.Uint16(b)), addressIn(b[2:])
 		if o.batch.isFull() {
 			o.flush()
 		}
-		if o.hub.mayRelayTo(&to) {
-			o.origins[o.batch.count] = Ticket{}
-			o.batch.add(o.udp, append(o.batch.next(), b[:size]...), &to, nil)
-			count++
-		}
-		b = b[size:]
+		o.origins[o.batch.count] = Ticket{}
+		o.batch.add(o.udp, append(o.batch.next(), b[relayHeader:end]...), &to, nil)
+		b = b[end:]
 	}
 	return count
 }

@@ -17,7 +17,22 @@ func untried(t *testing.T) (c *client, head, tail *node) {
 	head.take = func(served, []byte) {}
 	c = head.connect(t, head.address)
 	c.awaitProof(t)
-	return c, head, plainNode(t)
+	tail = plainNode(t)
+	tail.connect(t, tail.address).awaitProof(t)
+	return c, head, tail
+}
+
+func TestANodeRelaysNothingToAMachineThatHasProvedNoPathToIt(t *testing.T) {
+	c, _, tail := entrusting(t)
+	sealed, ticket := c.callAndEntrust(t)
+	stranger := plainNode(t)
+	if stranger.hub.Relay(sealed) || tail.hub.Relay(sealed[:len(sealed)-1]) || !tail.hub.Relay(sealed) {
+		t.Error("the nodes do not say truly which of them sends the answer")
+	}
+	c.awaitAnswers(t, false)
+	if ticket.Release(); stranger.hub.Counts.Relayed.Load() > 0 {
+		t.Error("the answer went to an address that had not proved itself")
+	}
 }
 
 func (c *client) callAndEntrust(t *testing.T) ([]byte, Ticket) {

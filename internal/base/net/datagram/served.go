@@ -72,7 +72,7 @@ func (s *Served) Close() {
 	}
 	s.close()
 	if s.out.hub.sessions.set(s.id, nil); s.proved != (address{}) {
-		s.out.hub.Counts.Proved.Add(-1)
+		s.out.hub.countProved(s.proved.ip, -1)
 	}
 }
 
@@ -229,7 +229,7 @@ func (s *Served) takeProof(cookie []byte) {
 		return
 	}
 	if s.proved == (address{}) {
-		s.out.hub.Counts.Proved.Add(1)
+		s.out.hub.countProved(r.candidate.ip, 1)
 	}
 	s.proved, s.relay.possible = r.candidate, r.direct && s.out.hub.mayRelayTo(&r.candidate)
 }
