@@ -24,13 +24,15 @@ func (x *callExecution) leaveTrace(held *cross.Hold) {
 	if !held.Changes() {
 		return
 	}
-	switch trace := (request{Request: record.TraceOf(held.Partition, held.Label)}); {
+	x.trace = request{Request: record.TraceOf(held.Partition, held.Label)}
+	switch trace := &x.trace; {
 	case len(trace.Name) > 0:
 		x.log(&record.NamedID{Partition: trace.Partition, Name: trace.Name, Verdict: record.NamedTrace(record.LifeIn(held))})
-	case !x.isPastWindow(&trace):
-		x.record(&trace, &txn.Result{Outcome: wire.Outcome{Status: wire.TooOld}})
+	case !x.isPastWindow(trace):
+		x.record(trace, &txn.Result{Outcome: wire.Outcome{Status: wire.TooOld}})
 		x.reply = x.reply[:0]
 	}
+	x.trace = request{}
 }
 
 // checkTrace turns a part away if this guest has applied one of a call that the home has lost. Otherwise it returns the life of the part's own trace.
