@@ -1,4 +1,4 @@
-// Package recycle reuses objects that one goroutine takes and another gives back.
+// Package recycle reuses lists, and objects that one goroutine takes and another gives back.
 //
 // With a sync.Pool, each such object is stolen from another core's queue, and is then first touched
 // when it is needed. Here they cross over in bundles, and are prefetched a few objects ahead.

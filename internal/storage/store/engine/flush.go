@@ -162,6 +162,7 @@ func (w *flushWriter) write(b batch, g *Memtable, minTimely int) error {
 		end = max(first, newest+1)
 	}
 	sorted := g.IDs.Sort()
+	defer sorted.Free()
 	writeIDs := func(space rows.Space, first, end ids.Millis) error {
 		return writeExpiring(b, sorted, g.Meta.Position.Seq, space, first, end)
 	}

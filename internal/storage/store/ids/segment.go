@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/catena/internal/base/cpu/prefetch"
+	"example.com/catena/internal/base/memory/recycle"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/arena"
@@ -171,12 +172,17 @@ type Sorted struct {
 	runs []run
 }
 
+var runLists recycle.Lists[run]
+
 // Sort orders the records.
 func (g *Memtable) Sort() Sorted {
-	runs := g.early.appendRuns(g.timely.appendRuns(nil))
+	runs := g.early.appendRuns(g.timely.appendRuns(runLists.Take()))
 	slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(a.at, b.at) })
 	return Sorted{g.timely.pool, runs}
 }
+
+// Free ends the use of s and its copies.
+func (s Sorted) Free() { runLists.Give(s.runs) }
 
 // Each visits the records of each millisecond from first up to end, in the order of their keys. Those that
 // take at most crowd bytes come together, with the bucket Whole. Others come bucket by bucket.

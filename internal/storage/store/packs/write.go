@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/catena/internal/base/memory/recycle"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/disk"
 	"example.com/catena/internal/storage/store/disk/blocks"
@@ -168,9 +169,13 @@ func writePacks(batch *disk.Batch, values []pending) error {
 	return nil
 }
 
+var valueRooms recycle.Lists[byte]
+
 // fill gives a pack its values, and then their list. That has the last key, where a reader of the table's bounds finds it.
 func fill(f *disk.ApartFile, values []pending) error {
-	var list, buffer []byte
+	var list []byte
+	buffer := valueRooms.Take()
+	defer func() { valueRooms.Give(buffer) }()
 	for _, v := range values {
 		list = binary.AppendUvarint(wire.AppendBytes(list, v.name), uint64(v.size))
 		if v.drafted.Size > 0 {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/catena/internal/base/memory/recycle"
 	"example.com/catena/internal/base/protocol/wire"
 	"example.com/catena/internal/storage/store/arena"
 )
@@ -142,7 +143,8 @@ func (r Row) Bytes(buffer *[]byte) []byte {
 // Each visits the last value of each changed key in the order of the stored
 // keys, leaving out those that the memtable's own cuts hide.
 func (g *Memtable) Each(visit func(Row) error) error {
-	var order []sortKey
+	order := orders.Take()
+	defer func() { orders.Give(order) }()
 	byPrefix := func(a, b *group) int { return strings.Compare(a.prefix, b.prefix) }
 	for _, group := range slices.SortedFunc(maps.Values(g.groups), byPrefix) {
 		var cuts *partitionCuts
@@ -173,6 +175,8 @@ type sortKey struct {
 	hi, lo uint64
 	ref    arena.Ref
 }
+
+var orders recycle.Lists[sortKey]
 
 // sortRecords orders one group's records by name, the newest first among equals.
 func sortRecords(p *arena.Pool, order []sortKey, refs *arena.List) []sortKey {
