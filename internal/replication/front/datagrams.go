@@ -14,8 +14,9 @@ type datagrams Client
 func (d *datagrams) Prefetch()     { prefetch.Write(d) }
 func (d *datagrams) PrefetchMore() { d.bundler.sender.PrefetchBacklog() }
 
-// Admits leaves the calls of a client that is behind to its stream, where they wait unread.
-func (d *datagrams) Admits() bool { return !(*Client)(d).Behind() }
+// Admits leaves the calls of a client that is behind to its stream, where they wait unread. A stream
+// that waits does not see its own end, such as that of its certificate, so the session waits with it.
+func (d *datagrams) Admits() bool { return d.intake.Load() != awaitingMemory && !(*Client)(d).Behind() }
 
 // Receive needs no buffer, since a queue copies a small frame.
 func (d *datagrams) Receive(frames []byte, now time.Time) {

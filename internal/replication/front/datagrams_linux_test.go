@@ -160,9 +160,27 @@ func TestASessionEndsWithItsCertificate(t *testing.T) {
 	}
 	<-r.ended
 	await(t, "the session has ended", func() bool { return r.counts.Proved.Load() == 0 })
-	refused := r.counts.Refused.Load()
+	r.expectRefusal(t)
+}
+
+// While it waits, a stream would not see that its certificate has ended, or that it was closed for another reason.
+func TestASessionWaitsWhileItsStreamWaitsForMemory(t *testing.T) {
+	r := connectRemote(t, transport.Writer, time.Hour)
+	calls := &r.server.node.Ledger.Calls
+	all, overdraft := calls.Lease(), calls.Lease()
+	all.Set(1 << 30)
+	overdraft.Reserve(1 << 30)
+	_, err := r.conn.Write(transport.AppendFrame(nil, 0, make([]byte, wire.Large))[:1000])
+	check(t, err)
+	await(t, "the stream waits", calls.Awaited)
+	r.expectRefusal(t)
+}
+
+func (r *remote) expectRefusal(t *testing.T) {
+	t.Helper()
+	refused, taken := r.counts.Refused.Load(), func() bool { return r.server.TurnedAway.WrongNode.Load() > 0 }
 	r.send(t, wire.KindCommit)
-	if await(t, "the call is refused", func() bool { return r.counts.Refused.Load() > refused }); r.server.TurnedAway.WrongNode.Load() > 0 {
+	if await(t, "the call is refused or taken", func() bool { return r.counts.Refused.Load() > refused || taken() }); taken() {
 		t.Error("the call got as far as the replicas")
 	}
 }
@@ -187,10 +205,5 @@ func TestAClientThatReadsNoAnswersGetsNoCallsInByDatagram(t *testing.T) {
 	for range 100 {
 		c.Tell(0, 1, make([]byte, 1<<20))
 	}
-	refused := r.counts.Refused.Load()
-	r.send(t, wire.KindCommit)
-	await(t, "the call is refused or taken", func() bool { return r.counts.Refused.Load() > refused || r.server.TurnedAway.WrongNode.Load() > 0 })
-	if r.server.TurnedAway.WrongNode.Load() > 0 {
-		t.Error("the call got as far as the replicas")
-	}
+	r.expectRefusal(t)
 }

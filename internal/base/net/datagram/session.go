@@ -19,9 +19,9 @@ const (
 	longestRest = time.Minute
 	soundAfter  = 1000
 	// Each check that shows a loss adds lossWeight to the trouble, and each answer takes one off. So three losses in
-	// a row are too much, and in the long run one call in ten. A socket that overflows in a stall is only one.
-	lossWeight  = 10
-	mostTrouble = 25
+	// a row are too much, and in the long run one call in a hundred. A socket that overflows in a stall is only one.
+	lossWeight  = 100
+	mostTrouble = 250
 	// A path is lossy for about so many answers after a loss.
 	lossyFor = 500
 	// A parcel that is found missing after this long ends the stream instead. Its calls have most likely been given up,

@@ -407,3 +407,26 @@ func TestSocketsThatOverflowLoseNoCall(t *testing.T) {
 		t.Error("no socket overflowed")
 	}
 }
+
+func TestABusyPathThatLosesSomeDatagramsIsLeft(t *testing.T) {
+	c, m := behindMiddle(t, plainNode(t))
+	passed := 0
+	m.set(func(toNode bool, datagram []byte) [][]byte {
+		if toNode {
+			if passed++; passed%20 == 0 {
+				return nil
+			}
+		}
+		return [][]byte{datagram}
+	})
+	for calls := 0; c.send(8); calls++ {
+		if calls%20 == 19 {
+			c.awaitAnswers(t, true)
+		} else {
+			await(t, "the answer has come", func() bool { return c.count(c.next-1) == 1 })
+		}
+		if calls > 200 {
+			t.Fatal("a path that loses one call in twenty is still in use")
+		}
+	}
+}
