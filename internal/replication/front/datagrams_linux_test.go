@@ -115,6 +115,8 @@ func connectRemote(t *testing.T, role transport.Role, lifetime time.Duration) *r
 		case <-r.ended:
 			return nil
 		case <-time.After(time.Millisecond):
+			// The first probe may come before the node is ready, and only a session that is wanted sends another.
+			r.session.Send(nil)
 		}
 	}
 	return r
