@@ -102,12 +102,8 @@ func (n *link) addControls() {
 	g.controls = nil
 }
 
-const (
-	// longestCheckAfter bounds what a loss costs while all answers are slow.
-	longestCheckAfter = 500 * time.Millisecond
-	// lossyCheckAfter keeps up with TCP, which on a busy stream finds a loss by the packets that follow it.
-	lossyCheckAfter = time.Millisecond
-)
+// longestCheckAfter bounds what a loss costs while all answers are slow.
+const longestCheckAfter = 500 * time.Millisecond
 
 // usualTime is how long a link's attempts have lately taken, as TCP estimates it. An update that is lost in a race does no harm.
 type usualTime struct{ mean, spread atomic.Int64 }
@@ -120,20 +116,17 @@ func (u *usualTime) checkAfter(least time.Duration) time.Duration {
 // note lets one slow answer little more than double checkAfter, since it may have waited for a lock or a failover.
 func (u *usualTime) note(took time.Duration) {
 	mean, spread := u.mean.Load(), u.spread.Load()
-	off := int64(min(took, 2*u.checkAfter(datagram.CheckAfter))) - mean
+	off := int64(min(took, 2*u.checkAfter(usualDelay))) - mean
 	u.mean.Store(mean + off/8)
 	u.spread.Store(spread + (max(off, -off)-spread)/4)
 }
 
-// checksAt returns when an attempt that begins now is late, or never if there is no session.
-func (n *link) checksAt(s *datagram.Session, now instant) instant {
-	switch {
-	case s == nil:
+// checksAt returns when a call's attempt is late, or never if there is no session. It leaves half of the call's time for a repair.
+func (n *link) checksAt(s *datagram.Session, k *Call, from instant) instant {
+	if s == nil {
 		return never
-	case s.Lossy():
-		return now + n.usual.checkAfter(lossyCheckAfter)
 	}
-	return now + n.usual.checkAfter(datagram.CheckAfter)
+	return from + min(n.usual.checkAfter(s.CheckAfter()), (k.deadline-k.sentAt)/2)
 }
 
 // isLate reports whether the link should check for losses, and plans the next look. An attempt that
@@ -144,12 +137,11 @@ func (l *lane) isLate(now instant) bool {
 	}
 	session := l.link.datagramSession()
 	for _, oldest := range l.sent.all() {
-		l.checkAt = l.link.checksAt(session, oldest.sentAt)
+		if l.checkAt = l.link.checksAt(session, oldest, oldest.sentAt); now >= l.checkAt {
+			l.checkAt = l.link.checksAt(session, oldest, now)
+			return true
+		}
 		break
 	}
-	if now < l.checkAt {
-		return false
-	}
-	l.checkAt = l.link.checksAt(session, now)
-	return true
+	return false
 }

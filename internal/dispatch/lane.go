@@ -142,7 +142,7 @@ func (l *lane) tickBy(due, now instant) {
 
 // worriesAt is when the map is in doubt, unless a final answer comes.
 func (l *lane) worriesAt() instant {
-	return l.quietSince + worryAfter + slacksPerCall*l.link.toldSlack()
+	return l.quietSince + doubtAfter + slacksPerCall*l.link.toldSlack()
 }
 
 // enlist has the link pull at its next write, if there is anything to send.
@@ -256,6 +256,7 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 	}
 	start, sentBefore := len(b), l.sent.Len()
 	var frame uint32
+	var last *Call
 	l.waiting.prefetch()
 	for l.maySend(now) && len(b)-start < frameTarget {
 		k := l.takeNext()
@@ -269,7 +270,7 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 		}
 		tag := wire.Tag(l.sent.add(k)*tagStride + l.index)
 		b = wire.AppendCall(b, tag, wire.Patience(k.deadline-now, k.Blocking), k.Request)
-		k.sentAt, k.frame = now, frame
+		k.sentAt, k.frame, last = now, frame, k
 		k.noteIfLarge(Sent)
 		l.countInFlight(k, 1)
 	}
@@ -277,8 +278,9 @@ func (l *lane) pull(b []byte, by *link, now instant) []byte {
 		transport.EndFrame(b[start:])
 		by.unanswered.Add(int64(l.sent.Len() - sentBefore))
 		if sentBefore == 0 {
-			l.checkAt, l.touches = by.checksAt(by.writer.session, now), by.writer.touches(b)
+			l.checkAt, l.touches = never, by.writer.touches(b)
 		}
+		l.checkAt = min(l.checkAt, by.checksAt(by.writer.session, last, now))
 	}
 	l.schedule(now)
 	return b
@@ -501,8 +503,10 @@ func (l *lane) tick(now instant, thorough bool) laneReport {
 	report.link, report.quiet, report.inFlight = l.link, now-l.quietSince, l.sent.Len() > 0
 	report.worried = report.worried || now >= l.worriesAt()
 	l.noteTravel(now)
-	report.late = l.isLate(now)
+	late, inFlight := l.isLate(now), l.sent.Len()
 	report.due = l.sweep(now, thorough || report.calls <= fewToSweep)
+	// Calls that are cancelled, or have little time, may all end before any is late.
+	report.late = late || l.sent.Len() < inFlight
 	report.overdue, l.shed = l.shed, nil
 	for _, k := range report.overdue {
 		l.takeBack(k)

@@ -124,7 +124,7 @@ func TestATickLeavesALaneAloneUntilItsCallsAreLaterThanItsSlackExplains(t *testi
 	l.dueAt = never
 	l.link.writer.slack.Store(int64(wire.MostSlack))
 	l.add(&Call{Request: []byte("r"), ctx: ctx, deadline: time.Hour}, time.Second)
-	due := time.Second + worryAfter + slacksPerCall*wire.MostSlack
+	due := time.Second + doubtAfter + slacksPerCall*wire.MostSlack
 	if r := l.tick(due-1, true); r.worried || r.due != due || r.calls != 1 || ctx.looks > 0 {
 		t.Errorf("an early tick took %d looks, and reported %+v", ctx.looks, r)
 	}

@@ -12,7 +12,7 @@ import (
 
 // watcher is the client's clock. It ticks the lanes that have calls, which ends
 // pauses and overdue calls, and it asks for the map when they wait too long.
-// Lanes say when they next need a tick: after worryAfter while all is well.
+// Lanes say when they next need a tick: after doubtAfter while all is well.
 type watcher struct {
 	owner *Dispatcher
 	// ticking guards lanes, which are those to visit, and sweepAt.
@@ -38,8 +38,10 @@ type watcher struct {
 const (
 	// Ticks fall on multiples of tickPeriod, so that lanes share them.
 	tickPeriod = 5 * time.Millisecond
-	// worryAfter is how long a lane may go without a final answer before the map is in doubt.
+	// worryAfter is a long time for a lane to go without a final answer.
 	worryAfter = 50 * time.Millisecond
+	// After doubtAfter that puts the map in doubt. No silent node is replaced sooner, and a crowd's polls would lengthen each stall of a sound one.
+	doubtAfter = 2 * worryAfter
 	// Thorough sweeps are this far apart for each call in progress, which
 	// bounds the share of a core that they take however long the queues are.
 	sweepGapPerCall = 4 * time.Microsecond

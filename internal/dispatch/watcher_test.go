@@ -123,7 +123,7 @@ func (b *bubble) call(ctx context.Context, request string, blocking bool) (time.
 func TestAnIdleClientRunsNoTimerAndPollsNothing(t *testing.T) {
 	inBubble(t, time.Millisecond, 0, func(b *bubble) {
 		_, _ = b.call(context.Background(), "r", true)
-		time.Sleep(2 * worryAfter)
+		time.Sleep(2 * doubtAfter)
 		polls, writes := b.polls.Load(), b.writes.Load()
 		if planned := instant(b.watcher.dueAt.Load()); planned != never {
 			t.Errorf("a tick is planned for %v", planned)
@@ -211,7 +211,7 @@ func TestAQuietLaneAsksForTheMapAsOftenAsTheNodesCanBear(t *testing.T) {
 			ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 			defer cancel()
 			go func() { _, _ = b.call(ctx, "ignore", true) }()
-			if time.Sleep(worryAfter + tickPeriod + time.Microsecond); b.polls.Load() == 0 {
+			if time.Sleep(doubtAfter + tickPeriod + time.Microsecond); b.polls.Load() == 0 {
 				t.Error("the first poll is late")
 			}
 			if <-ctx.Done(); b.polls.Load() < want[0] || b.polls.Load() > want[1] {

@@ -234,6 +234,26 @@ func TestCallbacksForDifferentNodesRunAtTheSameTime(t *testing.T) {
 	}
 }
 
+func TestCallsThatEndEarlyStillFindThatDatagramsAreBlocked(t *testing.T) {
+	r, p := newRelayed(t), newPartition()
+	r.awaitDatagrams()
+	get := func(ctx context.Context) { _, _ = r.client.Get(ctx, p, "n") }
+	for range 20 {
+		get(t.Context())
+	}
+	r.set(packets.Blocked, packets.Blocked)
+	before, _ := r.seen()
+	for range 40 {
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(2*time.Millisecond, cancel)
+		get(ctx)
+	}
+	// A few are probes.
+	if after, _ := r.seen(); after-before > 20 {
+		t.Fatalf("the client sent %d more datagrams", after-before)
+	}
+}
+
 func TestDatagramsDoNotHideADeadStream(t *testing.T) {
 	r, p := newRelayed(t), newPartition()
 	add := func(ctx context.Context) error {

@@ -34,8 +34,6 @@ const (
 	MaxFrames = maxDatagram - recordOverhead - parcelHeader
 	// ControlShard stands in the place of a shard in a frame of the stream that is for its session.
 	ControlShard cluster.ShardID = wire.SlackShard - 1
-	// CheckAfter is the least time for which a call should be unanswered before Session.Check, unless the session is Lossy.
-	CheckAfter = 20 * time.Millisecond
 )
 
 // Owner is the user of one end of a session.

@@ -22,7 +22,7 @@ func FuzzEnds(f *testing.F) {
 		owner, closed, peer := new(counter), &udp{fd: -1}, newSealer(testSecret, fromClient)
 		out := &outlet{hub: new(Hub), udp: closed}
 		node := &Served{gate: owner, out: out, rare: new(rare), answers: true}
-		client := &Session{udp: closed, usable: true, prober: time.NewTimer(time.Hour)}
+		client := &Session{wary: new(wariness), udp: closed, usable: true, prober: time.NewTimer(time.Hour)}
 		defer client.prober.Stop()
 		for _, e := range []*end{&node.end, &client.end} {
 			e.owner, e.opener, e.sealer = owner, newOpener(testSecret, fromClient), newSealer(testSecret, fromNode)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/base/cpu/prefetch"
@@ -19,11 +18,10 @@ const (
 	longestRest = time.Minute
 	soundAfter  = 1000
 	// Each check that shows a loss adds lossWeight to the trouble, and each answer takes one off. So three losses in
-	// a row are too much, and in the long run one call in a hundred. A socket that overflows in a stall is only one.
-	lossWeight  = 100
-	mostTrouble = 250
-	// A path is lossy for about so many answers after a loss.
-	lossyFor = 500
+	// a row are too much, and in the long run one call in 200, which keeps losses out of the slowest hundredth.
+	// TCP mends them sooner on a busy stream. A socket that overflows in a stall is only one loss.
+	lossWeight  = 200
+	mostTrouble = 500
 	// A parcel that is found missing after this long ends the stream instead. Its calls have most likely been given up,
 	// and their callers would not expect them to run now. Any that still wait are sent again, as after any such end.
 	longestRepair = 2 * time.Second
@@ -48,8 +46,7 @@ type Session struct {
 	heardOthers bool
 	// trouble weighs the recent losses, and answers counts those that have come since the last rest.
 	trouble, answers int
-	// lossy is for how many more answers the path is so. It changes under mu.
-	lossy atomic.Int32
+	wary             *wariness
 	// overtaken counts the parcels that were all that the last report showed as lost, and whose datagrams have not come since.
 	overtaken int
 
@@ -203,25 +200,20 @@ func (s *Session) takeReport(node receipts, parcels []byte) error {
 	return err
 }
 
-// Lossy reports whether datagrams have lately been lost, so that an early check is worth its cost.
-func (s *Session) Lossy() bool { return s != nil && s.lossy.Load() > 0 }
-
 // answeredLocked takes a parcel that has come in a datagram. A report that has only passed its datagrams, as in a late process, has shown no loss.
 func (s *Session) answeredLocked(isNew bool) {
-	less, lessLossy := 1, int32(1)
+	less, forgotten := 1, 1
 	if !isNew && s.overtaken > 0 {
 		if s.overtaken--; s.overtaken == 0 {
-			less, lessLossy = lossWeight, lossyFor
+			less, forgotten = lossWeight, waryFor
 		}
 	}
 	s.trouble, s.answers = max(s.trouble-less, 0), min(s.answers+1, soundAfter)
-	if lossy := s.lossy.Load(); lossy > 0 {
-		s.lossy.Store(max(lossy-lessLossy, 0))
-	}
+	s.wary.add(-forgotten)
 }
 
 func (s *Session) troubleLocked() {
-	s.lossy.Store(min(s.lossy.Load()+lossyFor, 2*lossyFor))
+	s.wary.add(waryFor)
 	if s.trouble += lossWeight; s.trouble <= mostTrouble || !s.usable {
 		return
 	}

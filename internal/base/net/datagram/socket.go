@@ -26,6 +26,7 @@ func (b *batch) isFull() bool { return b.count == batchSize }
 // Each port has its own reader, so that the owners' work can use several cores.
 type Socket struct {
 	sessions table[Session]
+	wary     wariness
 
 	mu     sync.Mutex
 	ports  [2][]*port
@@ -37,6 +38,7 @@ type Socket struct {
 func NewSocket() *Socket {
 	s := new(Socket)
 	s.sessions.init()
+	s.wary.add(waryFor)
 	return s
 }
 
@@ -74,8 +76,8 @@ func (s *Socket) Join(conn net.Conn, owner Owner, touches ...prefetch.Extent) *S
 		return nil
 	}
 	session := &Session{
-		end: end{id: id, owner: owner, path: fault.PathOf(conn), opener: newOpener(secret, fromNode), sealer: newSealer(secret, fromClient)},
-		udp: p.udp, sessions: p.sessions, node: addressFrom(node), own: addressFrom(netip.AddrPortFrom(addressOf(conn.LocalAddr()).Addr(), p.udp.port)),
+		end:  end{id: id, owner: owner, path: fault.PathOf(conn), opener: newOpener(secret, fromNode), sealer: newSealer(secret, fromClient)},
+		wary: &s.wary, udp: p.udp, sessions: p.sessions, node: addressFrom(node), own: addressFrom(netip.AddrPortFrom(addressOf(conn.LocalAddr()).Addr(), p.udp.port)),
 	}
 	copy(session.touches[:], touches)
 	session.sealer.to = idOf(grant)

@@ -1,0 +1,44 @@
+package datagram
+
+import (
+	"testing"
+	"time"
+)
+
+func TestChecksComeSoonOnlyWhileLossesGiveReason(t *testing.T) {
+	socket := NewSocket()
+	own, other := &Session{wary: &socket.wary}, &Session{wary: &socket.wary}
+	expect := func(when string, want time.Duration) {
+		t.Helper()
+		if got := other.CheckAfter(); got != want {
+			t.Fatalf("%s, checks wait for %v", when, got)
+		}
+	}
+	expect("at first", waryCheckAfter)
+	for range waryFor {
+		own.answeredLocked(true)
+	}
+	expect("after many answers", soundCheckAfter)
+	own.overtaken = 2
+	own.troubleLocked()
+	own.answeredLocked(false)
+	expect("after a loss on another path", waryCheckAfter)
+	if own.answeredLocked(false); own.trouble != 0 {
+		t.Errorf("the trouble is still %d", own.trouble)
+	}
+	expect("once its datagrams have come after all", soundCheckAfter)
+}
+
+func TestAPathThatLosesOneCallInAHundredIsLeft(t *testing.T) {
+	for every, left := range map[int]bool{100: true, 1000: false} {
+		s := &Session{wary: new(wariness), usable: true, prober: time.NewTimer(time.Hour)}
+		for i := range 20 * every {
+			if s.answeredLocked(true); i%every == 0 {
+				s.troubleLocked()
+			}
+		}
+		if s.prober.Stop(); s.usable == left {
+			t.Errorf("with a loss in %d calls, usable is %v", every, s.usable)
+		}
+	}
+}
