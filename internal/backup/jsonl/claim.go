@@ -77,7 +77,7 @@ const firstStep, lastStep = "begun", "finished"
 
 func (m *importer) nameOf(step string) string { return claimName + "/" + m.hash.text + "/" + step }
 
-// findStage stores nothing. It returns errNotNew if another input has the claim.
+// findStage stores nothing. The claim that it finds may be another input's.
 func (m *importer) findStage(ctx context.Context) (found stage, _ error) {
 	stages := map[string]stage{claimName: claimed, m.nameOf(firstStep): storing, m.nameOf(lastStep): finished}
 	err := m.eachID(ctx, m.home(), claimName, func(id *record.Row) {
@@ -85,9 +85,6 @@ func (m *importer) findStage(ctx context.Context) (found stage, _ error) {
 			found = max(found, stages[string(id.Name)])
 		}
 	})
-	if err == nil && found == claimed {
-		err = m.claim(ctx)
-	}
 	return found, err
 }
 
@@ -118,6 +115,14 @@ func (m *importer) storeOnce(ctx context.Context, b *batch) error {
 		return m.noteDifferences(ctx, b)
 	}
 	return err
+}
+
+// mergeOnce can record no batch of which the cluster has some keys already. Each run stores what such a one lacks.
+func (m *importer) mergeOnce(ctx context.Context, b *batch) error {
+	if err := m.storeOnce(ctx, b); !errors.Is(err, errNotNew) {
+		return err
+	}
+	return m.store(ctx, b)
 }
 
 func (m *importer) commitOwn(ctx context.Context, txn *catena.Txn) (catena.Result, error) {

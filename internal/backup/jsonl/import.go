@@ -53,10 +53,14 @@ func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, o Impo
 		err = m.findSecondRuns(ctx)
 	}
 	store := m.store
-	if err == nil && m.isExport && !m.Merge {
-		store, err = m.planExport(ctx)
-	} else if err == nil {
+	switch {
+	case err != nil:
+	case !m.isExport:
 		err = m.findClashes(ctx)
+	case m.Merge:
+		store, err = m.planMerge(ctx)
+	default:
+		store, err = m.planExport(ctx)
 	}
 	if err == nil && !m.bounds.isEmpty() {
 		err = o.WithHeads(func(c *control.Cluster) error { return m.bounds.announce(ctx, c) })
@@ -107,6 +111,19 @@ func (m *importer) planExport(ctx context.Context) (func(context.Context, *batch
 	return skip, cmp.Or(err, m.differences.err(notNew))
 }
 
+// planMerge has a merge store each batch once too, until it has finished. A further one is then meant to store them again.
+func (m *importer) planMerge(ctx context.Context) (func(context.Context, *batch) error, error) {
+	reached, err := m.findStage(ctx)
+	if err == nil {
+		err = m.findClashes(ctx)
+	}
+	if err != nil || reached == finished || m.rows.Load() == 0 {
+		return m.store, err
+	}
+	m.fills, m.stage = true, storing
+	return m.mergeOnce, nil
+}
+
 // prepare stores all that comes before the keys.
 func (m *importer) prepare(ctx context.Context) error {
 	if m.fills && m.stage == unclaimed {
@@ -145,8 +162,8 @@ type importer struct {
 	needs  release.Level
 	bounds bounds
 	runs   runs
-	// lost is the latest loss in any line.
-	lost ids.Millis
+	// madeAfter is the latest loss or edge of IDs in any line.
+	madeAfter ids.Millis
 	// spared counts the keys that have another value than their expired line.
 	spared atomic.Int64
 }
@@ -164,7 +181,7 @@ func (m *importer) check(ctx context.Context) error {
 			m.bounds.note(r.asID(), m.Into != "")
 			m.runs.note(r.asID())
 			lost, _, _ := record.TimesOfFence(&r.asID().Value)
-			m.lost = max(m.lost, lost)
+			m.madeAfter = max(m.madeAfter, lost, record.EdgeIn(&r.asID().Value))
 			if m.ids++; r.asID().IsFence() {
 				m.needs = max(m.needs, record.LevelOfID(&r.asID().Value))
 			}

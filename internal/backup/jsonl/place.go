@@ -50,7 +50,10 @@ func (m *importer) notNew(because string) error {
 
 // checkPlace returns errNotNew unless the place is new, or was when an import of this input claimed it. It stores nothing.
 func (m *importer) checkPlace(ctx context.Context) (err error) {
-	if m.stage, err = m.findStage(ctx); err != nil {
+	if m.stage, err = m.findStage(ctx); err == nil && m.stage == claimed {
+		err = m.claim(ctx)
+	}
+	if err != nil {
 		return err
 	} else if m.stage == finished {
 		return m.notNew("has had this import already")
@@ -58,9 +61,9 @@ func (m *importer) checkPlace(ctx context.Context) (err error) {
 	return m.withCut(ctx, m.copy, func(cut *control.Cut) error {
 		for _, part := range cut.Parts {
 			switch {
-			// A loss that the input knows of came before it, and so has hidden no import of it.
-			case part.LostElsewhere() > m.lost:
-				return m.notNew("may have lost part of its history in a forced recovery")
+			// A loss from before the input was made has hidden no import of it.
+			case part.LostElsewhere() > m.madeAfter:
+				return m.notNew("may have lost part of its history in a forced recovery, and the export was not made at least one --id-window after that")
 			case m.copy == "" && m.stage == unclaimed && part.Version != 0:
 				return m.notNew("has been written to")
 			}

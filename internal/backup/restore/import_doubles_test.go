@@ -140,15 +140,19 @@ func (s *site) importWith(lines, into string, last func() io.Reader) error {
 
 // importThrough imports as the command does, with these heads.
 func (s *site) importThrough(heads *control.Cluster, in io.ReadSeeker, into string, notes io.Writer) error {
-	_, err := jsonl.Import(s.t.Context(), s.client, in, jsonl.ImportOptions{
+	_, err := jsonl.Import(s.t.Context(), s.client, in, s.importOptions(heads, into, notes))
+	return err
+}
+
+func (s *site) importOptions(heads *control.Cluster, into string, notes io.Writer) jsonl.ImportOptions {
+	return jsonl.ImportOptions{
 		Into: into, Progress: notes,
 		MayEditIDs: func(release.Level) error { return nil },
 		WithHeads:  func(use func(*control.Cluster) error) error { return use(heads) },
 		NewEditor: func() *namedids.Editor {
 			return namedids.NewEditor(s.t.Context(), dispatch.Options{Seeds: strings.Split(s.Address(), ","), Timeout: patience, Network: new(transport.Network)})
 		},
-	})
-	return err
+	}
 }
 
 type lockedNotes struct {

@@ -1,7 +1,9 @@
 package restore_test
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -140,4 +142,50 @@ func TestAnImportDoesNotRefillALostPartition(t *testing.T) {
 		s.run("thaw", "--without-restore")
 		s.refusesImport(lines, "--partition", into)
 	}
+}
+
+func TestASecondRunOfAnInterruptedMergeBringsNothingBack(t *testing.T) {
+	testcluster.Parallel(t)
+	old, s := start(t, oneNode), start(t, oneNode)
+	s.commit(catena.NewTxn("market").Add("gold", 1))
+	// Each of these keys is a batch, and the first 64 fill a round.
+	const keys = 66
+	for n := range keys {
+		old.commit(catena.NewTxn("realm").Put(fmt.Sprintf("%02d", n), bytes.Repeat([]byte("x"), 256<<10)))
+	}
+	lines := old.export("--partition", "realm")
+	has := func(key string) bool { return must(s.client.Get(t.Context(), "realm", key)).Exists() }
+	var notes lockedNotes
+	options := s.importOptions(s.heads(), "", &notes)
+	options.Merge = true
+	_, err := jsonl.Import(t.Context(), s.client, &passes{strings.NewReader(lines), func() io.Reader {
+		if !notes.has("had another outcome") {
+			return strings.NewReader(lines)
+		}
+		return io.MultiReader(strings.NewReader(lines[:strings.Index(lines, `"key":"65"`)]), iotest.ErrReader(io.ErrUnexpectedEOF))
+	}}, options)
+	if !errors.Is(err, jsonl.ErrUnfinished) || !has("00") || has("65") {
+		t.Fatalf("the interrupted merge gave %v", err)
+	}
+	s.commit(catena.NewTxn("realm").MoveTo("00", "market", "sold"))
+	if _, code := s.command(lines, io.Discard, "import", "--merge"); code != 3 || has("00") || !has("65") {
+		t.Errorf("the second run exits with %d. The sold key is back: %v. The last is stored: %v", code, has("00"), has("65"))
+	}
+}
+
+func TestAnOldLossBarsNoCopyOfANewExport(t *testing.T) {
+	testcluster.Parallel(t)
+	testcluster.InjectsFaults(t)
+	s := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true, IDWindow: 2 * time.Second})
+	s.run("thaw", "--without-restore")
+	names := testcluster.PartitionsByShard("realm-", 2)
+	s.loseShard(1)
+	s.run("thaw", "--without-restore")
+	eventually(t, "a new export goes into the shard that had the loss", func() bool {
+		if s.commitOnceOpen(catena.NewTxn(names[0]).Put("sword", nil)) != nil {
+			return false
+		}
+		_, code := s.command(s.export("--partition", names[0]), io.Discard, "import", "--partition", names[1])
+		return code == 0
+	})
 }
