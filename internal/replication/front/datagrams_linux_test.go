@@ -116,7 +116,9 @@ func connectRemote(t *testing.T, role transport.Role, lifetime time.Duration) *r
 			return nil
 		case <-time.After(time.Millisecond):
 			// The first probe may come before the node is ready, and only a session that is wanted sends another.
-			r.session.Send(nil)
+			if hub.Counts.Sent.Load() == 0 {
+				r.session.Send(nil)
+			}
 		}
 	}
 	return r

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -22,21 +23,21 @@ const (
 
 func (b *batch) isFull() bool { return b.count == batchSize }
 
-// Socket is a client's end of all its sessions. They take turns among its ports for their family of addresses.
+// Socket is a client's end of all its sessions. They take turns among its ports at the IP address of their stream.
 // Each port has its own reader, so that the owners' work can use several cores.
 type Socket struct {
 	sessions table[Session]
 	wary     wariness
 
 	mu     sync.Mutex
-	ports  [2][]*port
+	ports  map[netip.Addr][]*port
 	joined int
 	closed bool
 }
 
 // NewSocket opens nothing yet.
 func NewSocket() *Socket {
-	s := new(Socket)
+	s := &Socket{ports: map[netip.Addr][]*port{}}
 	s.sessions.init()
 	s.wary.add(waryFor)
 	return s
@@ -46,11 +47,11 @@ func NewSocket() *Socket {
 func (s *Socket) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, p := range slices.Concat(s.ports[:]...) {
+	for _, p := range slices.Concat(slices.Collect(maps.Values(s.ports))...) {
 		p.stop()
 		p.udp.close()
 	}
-	s.ports, s.closed = [2][]*port{}, true
+	s.ports, s.closed = nil, true
 }
 
 // Join returns the session of a stream from a Dial with an Offer, or nil if it can have none. The owner may be called from now on.
@@ -67,7 +68,8 @@ func (s *Socket) Join(conn net.Conn, owner Owner, touches ...prefetch.Extent) *S
 	if len(secret) != secretSize {
 		return nil
 	}
-	p := s.portFor(node.Addr())
+	own := addressOf(conn.LocalAddr()).Addr()
+	p := s.portFor(own)
 	if p == nil {
 		return nil
 	}
@@ -77,7 +79,7 @@ func (s *Socket) Join(conn net.Conn, owner Owner, touches ...prefetch.Extent) *S
 	}
 	session := &Session{
 		end:  end{id: id, owner: owner, path: fault.PathOf(conn), opener: newOpener(secret, fromNode), sealer: newSealer(secret, fromClient)},
-		wary: &s.wary, udp: p.udp, sessions: p.sessions, node: addressFrom(node), own: addressFrom(netip.AddrPortFrom(addressOf(conn.LocalAddr()).Addr(), p.udp.port)),
+		wary: &s.wary, udp: p.udp, sessions: p.sessions, node: addressFrom(node), own: addressFrom(netip.AddrPortFrom(own, p.udp.port)),
 	}
 	copy(session.touches[:], touches)
 	session.sealer.to = idOf(grant)
@@ -95,21 +97,17 @@ type port struct {
 }
 
 // portFor returns nil if the system gives none.
-func (s *Socket) portFor(node netip.Addr) *port {
-	family, anywhere := 0, netip.IPv4Unspecified()
-	if !node.Is4() {
-		family, anywhere = 1, netip.IPv6Unspecified()
-	}
+func (s *Socket) portFor(own netip.Addr) *port {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.closed {
+	if s.closed || !own.IsValid() {
 		return nil
 	}
-	if ports := s.ports[family]; len(ports) >= transport.PortsPerClient() {
+	if ports := s.ports[own]; len(ports) >= transport.PortsPerClient() {
 		s.joined++
 		return ports[s.joined%len(ports)]
 	}
-	u, err := openUDP(netip.AddrPortFrom(anywhere, 0), clientRoom, false)
+	u, err := openUDP(netip.AddrPortFrom(own, 0), clientRoom, false)
 	if err != nil {
 		return nil
 	}
@@ -118,7 +116,7 @@ func (s *Socket) portFor(node netip.Addr) *port {
 		u.close()
 		return nil
 	}
-	s.ports[family] = append(s.ports[family], p)
+	s.ports[own] = append(s.ports[own], p)
 	return p
 }
 
