@@ -8,6 +8,8 @@ import (
 // A check costs more than a call, and a node's stall makes the calls of all clients late at once. So
 // a client is quick to check only while it has reason to expect a loss (journal/calls-in-datagrams.md).
 const (
+	// troubledCheckAfter follows a loss on the same path. On a busy stream TCP finds one as soon, by the packets behind it.
+	troubledCheckAfter = time.Millisecond
 	// waryCheckAfter is as long as TCP waits on a sparse stream.
 	waryCheckAfter = 20 * time.Millisecond
 	// soundCheckAfter outlasts most stalls.
@@ -29,7 +31,12 @@ func (w *wariness) add(answers int) {
 
 // CheckAfter is the least time for which a call should be unanswered before Check.
 func (s *Session) CheckAfter() time.Duration {
-	if s.wary.answers.Load() > 0 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.trouble > 0:
+		return troubledCheckAfter
+	case s.wary.answers.Load() > 0:
 		return waryCheckAfter
 	}
 	return soundCheckAfter

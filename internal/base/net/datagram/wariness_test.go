@@ -23,6 +23,9 @@ func TestChecksComeSoonOnlyWhileLossesGiveReason(t *testing.T) {
 	own.troubleLocked()
 	own.answeredLocked(false)
 	expect("after a loss on another path", waryCheckAfter)
+	if got := own.CheckAfter(); got != troubledCheckAfter {
+		t.Errorf("after a loss on the same path, checks wait for %v", got)
+	}
 	if own.answeredLocked(false); own.trouble != 0 {
 		t.Errorf("the trouble is still %d", own.trouble)
 	}
