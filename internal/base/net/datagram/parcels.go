@@ -13,12 +13,22 @@ import (
 const (
 	// A parcel goes on with its serial, the serial below which its sender has all of the other direction, and its frames.
 	kindParcel = iota + 1
-	// kindParcelAfterRelay is the same from a client that has had a record from another node since its last parcel.
-	kindParcelAfterRelay
 	// A probe goes on with the client's ID for the session, and its own address. The echo goes on with a cookie. Both fill a datagram.
 	kindProbe
 	kindEcho
 )
+
+// The upper bits of a parcel's first byte are flags.
+const (
+	// afterRelay says that the client has had a record from another node since its last parcel.
+	afterRelay = 0x10 << iota
+	// lacking says that the sender has a parcel, and not an earlier one.
+	lacking
+	// inOrder says that all of the node's earlier parcels have left in datagrams, or been acknowledged.
+	inOrder
+)
+
+func isParcel(content []byte) bool { return content[0]&0x0f == kindParcel }
 
 const (
 	parcelHeader = 1 + 4 + 4
@@ -95,7 +105,11 @@ func (p parcel) frames() []byte {
 	return p.kept[keptHeader+parcelHeader:]
 }
 
-func (p parcel) content(got receipts) []byte {
+func (p parcel) content(got receipts, flags byte) []byte {
+	if got.beyond != 0 {
+		flags |= lacking
+	}
+	p.kept[keptHeader] = kindParcel | flags
 	binary.LittleEndian.PutUint32(p.kept[keptHeader+5:], uint32(got.next))
 	return p.kept[keptHeader:]
 }
@@ -122,6 +136,16 @@ func (o *outbox) stateOf(s serial) *state {
 		return nil
 	}
 	return &o.states[s%mostKept]
+}
+
+// orderOf returns inOrder or no flag.
+func (o *outbox) orderOf(p parcel) byte {
+	for s, end := o.first, p.serial(); s != end; s++ {
+		if o.states[s%mostKept].is(unsent | held | streamed) {
+			return 0
+		}
+	}
+	return inOrder
 }
 
 func (o *outbox) sizeAt(start int) int { return int(binary.LittleEndian.Uint16(o.bytes[start:])) }

@@ -108,7 +108,7 @@ func (s *Served) Entrust(b []byte, shard cluster.ShardID, body []byte) ([]byte, 
 	p := s.outbox.end()
 	s.relay.entrusted(p)
 	b = s.proved.append(binary.LittleEndian.AppendUint16(b, uint16(recordOverhead+parcelHeader+size)))
-	return s.sealer.seal(b, p.content(s.got)), Ticket{s, p.serial()}
+	return s.sealer.seal(b, p.content(s.got, s.outbox.orderOf(p))), Ticket{s, p.serial()}
 }
 
 // Release says that the frame may arrive, and that the other node has sent it.

@@ -174,3 +174,33 @@ func TestANodeSendsItsOwnCopyOnlyDuringTheTrials(t *testing.T) {
 	}
 	c.expectAllOnce(t)
 }
+
+func TestAnAnswerThatIsHeldIsNoSignOfALoss(t *testing.T) {
+	c, head, _ := entrusting(t)
+	_, ticket := c.callAndEntrust(t)
+	for range 3 * gapSigns {
+		number := c.next
+		c.send(8)
+		await(t, "the call has come", func() bool { return c.far.count(number) == 1 })
+		c.far.answer(bodyOf(number, 8))
+		await(t, "its answer has come", func() bool { return c.count(number) == 1 })
+	}
+	ticket.Reclaim()
+	if c.awaitAnswers(t, false); head.hub.Counts.Checks.Load() > 0 {
+		t.Error("the client has made a check")
+	}
+}
+
+func TestLaterRelayedAnswersShowALoss(t *testing.T) {
+	c, _, tail := entrusting(t)
+	_, lost := c.callAndEntrust(t)
+	lost.Release()
+	for range gapSigns {
+		sealed, ticket := c.callAndEntrust(t)
+		tail.hub.Relay(sealed)
+		await(t, "a later answer has come", func() bool { return c.count(c.next-1) == 1 })
+		ticket.Release()
+	}
+	c.awaitAnswers(t, false)
+	c.expectAllOnce(t)
+}

@@ -155,7 +155,7 @@ func (s *Served) sealLocked(o *outlet) (done bool) {
 				return false
 			}
 			p.unset(unsent)
-			o.seal(s, p.content(s.got), &s.proved, Ticket{s, p.serial()})
+			o.seal(s, p.content(s.got, s.outbox.orderOf(p)), &s.proved, Ticket{s, p.serial()})
 		}
 	}
 	return true
@@ -253,7 +253,7 @@ func (s *Served) take(record []byte, from address, now time.Time) bool {
 	switch content := s.open(record); {
 	case content == nil:
 		return false
-	case content[0] == kindParcel || content[0] == kindParcelAfterRelay:
+	case isParcel(content):
 		err = s.takeParcel(content, from, now)
 	case content[0] == kindProbe && len(record) == maxDatagram:
 		s.takeProbe(idOf(content[1:]), addressIn(content[1+idSize:]), from)
@@ -276,7 +276,7 @@ func (s *Served) takeParcel(content []byte, from address, now time.Time) error {
 	}
 	byRelay, err := s.acknowledgeLocked(acknowledged)
 	s.relay.arrived(byRelay)
-	s.relay.judge(content[0] == kindParcelAfterRelay, &s.outbox)
+	s.relay.judge(content[0]&afterRelay != 0, &s.outbox)
 	if !number.before(s.checked) {
 		s.answers, s.checked = from == s.proved, number
 	}

@@ -22,6 +22,8 @@ const (
 	// TCP mends them sooner on a busy stream. A socket that overflows in a stall is only one loss.
 	lossWeight  = 200
 	mostTrouble = 500
+	// So many answers that show a gap bring a check, as three acknowledgements do in TCP. Fewer may only have passed a datagram.
+	gapSigns = 3
 	// A parcel that is found missing after this long ends the stream instead. Its calls have most likely been given up,
 	// and their callers would not expect them to run now. Any that still wait are sent again, as after any such end.
 	longestRepair = 2 * time.Second
@@ -42,8 +44,10 @@ type Session struct {
 	wanted, dormant bool
 	// putOff says that the last call of Check has left it to the next.
 	putOff bool
-	// heardOthers says that a record has come from another address than the node's, since the last parcel.
-	heardOthers bool
+	// flags are those of the next parcel.
+	flags byte
+	// gaps counts the answers that have shown one, since the last check and the last answer that showed none.
+	gaps uint8
 	// trouble weighs the recent losses, and answers counts those that have come since the last rest.
 	trouble, answers int
 	wary             *wariness
@@ -93,12 +97,8 @@ func (s *Session) Send(frames []byte) bool {
 	defer idleRecords.Put(room)
 	p := s.outbox.end()
 	binary.LittleEndian.PutUint32(p.stamp(), millis())
-	content := p.content(s.got)
-	if s.heardOthers {
-		content[0] = kindParcelAfterRelay
-	}
-	number, record := p.serial(), s.sealer.seal(room[:0], content)
-	s.unchecked, s.heardOthers = true, false
+	number, record := p.serial(), s.sealer.seal(room[:0], p.content(s.got, s.flags))
+	s.unchecked, s.flags = true, 0
 	s.mu.Unlock()
 	if !s.udp.sendTo(record, &s.node) {
 		s.repair(number, s.troubleLocked)
@@ -140,7 +140,7 @@ func (s *Session) Checking() bool {
 func (s *Session) HasUnread() bool { return s != nil && s.udp.hasUnread() }
 
 func (s *Session) checkLocked() []byte {
-	s.unchecked, s.checking = false, true
+	s.unchecked, s.checking, s.gaps = false, true, 0
 	return binary.LittleEndian.AppendUint32(s.got.append([]byte{controlCheck}), uint32(s.outbox.next))
 }
 
@@ -275,7 +275,7 @@ func (s *Session) take(record []byte, from address, now time.Time) {
 	var err error
 	switch content := s.open(record); {
 	case content == nil:
-	case content[0] == kindParcel:
+	case isParcel(content):
 		err = s.takeParcel(content, from != s.node, now)
 	case content[0] == kindEcho && len(record) == maxDatagram:
 		s.takeEcho(content[1:][:cookieSize])
@@ -294,13 +294,33 @@ func (s *Session) takeParcel(content []byte, byRelay bool, now time.Time) error 
 	if err == nil {
 		_, err = s.acknowledgeLocked(acknowledged)
 	}
-	s.heardOthers = s.heardOthers || byRelay
+	if byRelay {
+		s.flags |= afterRelay
+	}
 	s.answeredLocked(isNew)
+	var check []byte
+	if isNew && s.showsLossLocked(number, content[0]) {
+		check = s.checkLocked()
+	}
 	s.mu.Unlock()
+	if check != nil {
+		s.owner.SendControl(check)
+	}
 	if isNew && err == nil {
 		s.owner.Receive(frames, now)
 	}
 	return err
+}
+
+// showsLossLocked takes a new parcel. Unlike a late answer, a gap cannot come from a node that is slow.
+func (s *Session) showsLossLocked(number serial, flags byte) bool {
+	switch {
+	case s.checking || flags&lacking == 0 && s.got.beyond == 0:
+		s.gaps = 0
+	case flags&lacking != 0 || flags&inOrder != 0 && s.got.next.before(number):
+		s.gaps++
+	}
+	return s.gaps >= gapSigns
 }
 
 func (s *Session) takeEcho(cookie []byte) {

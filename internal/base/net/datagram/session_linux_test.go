@@ -430,3 +430,24 @@ func TestABusyPathThatLosesSomeDatagramsIsLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterAnswersShowALossWithNoWait(t *testing.T) {
+	for _, losesCall := range []bool{true, false} {
+		c, m := behindMiddle(t, plainNode(t))
+		var lost atomic.Bool
+		m.set(func(toNode bool, datagram []byte) [][]byte {
+			if toNode == losesCall && len(datagram) < maxDatagram && !lost.Swap(true) {
+				return nil
+			}
+			return [][]byte{datagram}
+		})
+		c.send(8)
+		await(t, "a datagram is lost", lost.Load)
+		for range gapSigns {
+			c.send(8)
+			await(t, "a later answer has come", func() bool { return c.count(c.next-1) == 1 })
+		}
+		c.awaitAnswers(t, false)
+		c.expectAllOnce(t)
+	}
+}
