@@ -34,6 +34,7 @@ RULES = {
     "commit-waits-for-commit": early("Commit"),
     "abort-waits-for-commit": early("Abort"),
     "done-waits-for-commit": early("Done"),
+    "parcel-waits-for-commit": ("internal/replication/replica/parcels.go", "at.Seq > committed.Seq {", "at.Seq > committed.Seq+1 {"),
     "state-ends-with-head": (STORE + "crossing.go", "if s.head = nil; h == nil {", "if true {"),
     "abort-ends-attempt": (CROSS + "home.go", "true, h.newName(), repeater{}", "true, map[bool]Name{true: h.newName(), false: a.name}[a.name == Name{}], repeater{}"),
     "commit-needs-voucher": (CROSS + "table.go", "; g.Voucher == voucher {", "; true {"),
