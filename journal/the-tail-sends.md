@@ -1,6 +1,6 @@
 # The tail sends what waits for an entry
 
-Answers to writes, and letters between shards, left from the head once the commit point had come back there. The tail knows one hop earlier, and a hop is most of a round. A local trade took three hops, and a trade between realms seven. A hold lasted for eight.
+Answers to writes, and letters between shards, left from the head once the commit point had come back there. The tail knows one hop earlier, and a hop is most of a round. A local trade took three hops, and a trade between realms eight, as did a hold.
 
 ## The mechanism
 
@@ -42,7 +42,7 @@ Five nodes of 2 cores served 834 clients in Kestrel's shape, with a tenth of the
 
 Answers take 0.9 ms off every trade. Letters only shorten the holds here, for the reason below. The turns cannot show a change in CPU. In a profile of nine nodes at 119,000 trades/s, parcels took about 2% of the loops' time. **So this saves no CPU by itself.** It pays only through longer rounds, and gets are now the slower kind of call.
 
-Other loads, with nothing against letters and answers, in turns of about 1 s. The first had the five nodes, and the others three.
+These compare the first and the last setting on other loads, in turns of 1 or 2 s. The first had the five nodes, and the others three. Most ran beside a job that crowded the machine.
 
 | Load | Before | After |
 |---|---|---|
@@ -71,7 +71,7 @@ The last takes 0.75 ms off a crossing trade. But local trades reach their limit 
 
 - I expected the votes to gain most, with two hops. I had forgotten that they can be taken back.
 - I took the order of letters for a matter of no weight, since they may be late anyway. That held for safety, but [an auction house stood still for seconds](bugs/commits-out-of-order.md).
-- Three turns showed 64 callers on a hot key as 12 to 20% slower. A runaway job of mine had the machine then, and seven more turns showed no difference.
+- Three turns showed 64 callers on a hot key as 12 to 20% slower. That was the crowded machine: seven more turns showed no difference.
 
 ## What is left in a step
 
