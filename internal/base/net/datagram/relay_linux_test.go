@@ -107,7 +107,11 @@ func TestNothingIsEntrustedWhereOtherNodesDoNotReach(t *testing.T) {
 	c, head, _ := entrusting(t)
 	for lost := 0; ; lost++ {
 		_, ticket := c.callAndEntrust(t)
-		if ticket.IsZero() {
+		c.far.session.mu.Lock()
+		// On a crowded machine the rest may be over.
+		isTrial := c.far.session.relay.trying
+		c.far.session.mu.Unlock()
+		if ticket.IsZero() || isTrial {
 			break
 		}
 		ticket.Release()

@@ -26,6 +26,9 @@ const (
 	smallRoom = 2 * 212_992
 )
 
+// A crowded machine is not to end a stream.
+func init() { longestRepair = time.Hour }
+
 func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {

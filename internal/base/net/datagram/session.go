@@ -24,10 +24,11 @@ const (
 	mostTrouble = 500
 	// So many answers that show a gap bring a check, as three acknowledgements do in TCP. Fewer may only have passed a datagram.
 	gapSigns = 3
-	// A parcel that is found missing after this long ends the stream instead. Its calls have most likely been given up,
-	// and their callers would not expect them to run now. Any that still wait are sent again, as after any such end.
-	longestRepair = 2 * time.Second
 )
+
+// A parcel that is found missing after this long ends the stream instead. Its calls have most likely been given up,
+// and their callers would not expect them to run now. Any that still wait are sent again, as after any such end.
+var longestRepair = 2 * time.Second
 
 // Session is the client's end. Any goroutine may call its methods. A nil one takes no frames.
 type Session struct {

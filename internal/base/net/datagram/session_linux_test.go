@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"net/http"
@@ -362,7 +363,10 @@ func TestACallThatWasLostLongAgoEndsTheStreamAndNeverArrives(t *testing.T) {
 	c, m := behindMiddle(t, plainNode(t))
 	m.set(func(bool, []byte) [][]byte { return nil })
 	c.send(8)
-	time.Sleep(longestRepair + 10*time.Millisecond)
+	c.session.mu.Lock()
+	lost, _ := c.session.outbox.find(0)
+	binary.LittleEndian.PutUint32(lost.stamp(), millis()-uint32(longestRepair.Milliseconds())-1)
+	c.session.mu.Unlock()
 	await(t, "the stream is to end", func() bool {
 		c.session.Check()
 		c.mu.Lock()
