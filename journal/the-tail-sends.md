@@ -16,6 +16,8 @@ So no member has to keep a parcel, and changes of epoch, joiners and recoveries 
 | Answers on streams | From the head | From the tail. No call would carry their acknowledgements, and a dead tail would leave calls in doubt |
 | A client that is owed many answers | From the head, where those of a round share a datagram | From the tail, with a datagram for each |
 
+The price is one more link in a crossing trade's way. One from a tail to another head that is slow, but not silent, slows those trades as one between two heads does. A model tester saw 470 to 670 ms with a link that was 300 ms slow or lost a fifth.
+
 ## What goes by the head's commit point
 
 An answer can now arrive before the head knows of the commit. It could already arrive before the head had applied the entry, so little had to change.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"example.com/catena/internal/base/fault"
 	"example.com/catena/internal/base/protocol/cluster"
 	"example.com/catena/internal/base/protocol/release"
 	"example.com/catena/internal/base/protocol/wire"
@@ -18,7 +19,7 @@ import (
 //   - The head sends whatever it has no receipt for. So any member may drop a parcel, and a lost receipt makes only doubles.
 //
 // A parcel is the entry's position, the letters, each with its hash and length, an empty one, and the sealed answers.
-// A receipt is the position, and whether all the answers have left too.
+// A receipt is the position, whether the letters have left, and whether all the answers have.
 
 // mostInParcel leaves with the head what would hold up an entry.
 const mostInParcel = wire.Large
@@ -89,22 +90,46 @@ func (r *replica) openParcels(committed cluster.Position) {
 		if at.Epoch != committed.Epoch || at.Seq > committed.Seq {
 			break
 		}
-		for body := d.Bytes(); len(body) > 0; body = d.Bytes() {
-			if to := d.Fixed(8); d.Err() == nil {
-				r.post([]cross.Letter{{To: cluster.Hash(binary.LittleEndian.Uint64(to)), Body: body}})
-			}
-		}
-		ps.making = wire.AppendBool(appendPosition(ps.making[:0], at), r.set.Relay != nil && r.set.Relay(d.Rest()))
+		posted := r.postStraight(&d)
+		relayed := r.set.Relay != nil && r.set.Relay(d.Rest())
+		ps.making = wire.AppendBool(wire.AppendBool(appendPosition(ps.making[:0], at), posted), relayed)
 		r.sendLetter(r.members()[0].Peer, r.shard, envelope{receiptKind, ps.making}, false)
 	}
 	ps.waiting = slices.Delete(ps.waiting, 0, opened)
+}
+
+// postStraight reads a parcel's letters, and sends them unless the way to one of their heads is unknown or in doubt. Detours are the head's.
+func (r *replica) postStraight(d *wire.Decoder) (posted bool) {
+	type routed struct {
+		to   *cluster.Config
+		body []byte
+	}
+	letters, s := make([]routed, 0, 8), r.set
+	for body := d.Bytes(); len(body) > 0; body = d.Bytes() {
+		if hash := d.Fixed(8); d.Err() == nil && s.Locate != nil {
+			letters = append(letters, routed{s.Locate(cluster.Hash(binary.LittleEndian.Uint64(hash))), body})
+		}
+	}
+	astray := func(l routed) bool {
+		return l.to == nil || len(l.to.Members) == 0 || s.Doubts != nil && s.Doubts(l.to.Members[0].Peer)
+	}
+	if s.Locate == nil || slices.ContainsFunc(letters, astray) {
+		return false
+	}
+	for _, l := range letters {
+		fault.Step(sends[cross.VerbOf(l.body)])
+		r.sendLetter(l.to.Members[0].Peer, l.to.Shard, envelope{letterKind, l.body}, false)
+	}
+	return true
 }
 
 func (r *replica) receiveReceipt(receipt []byte) {
 	d, proposed := wire.NewDecoder(receipt), r.writes.proposed
 	at := decodePosition(&d)
 	if i := slices.IndexFunc(proposed, func(p proposal) bool { return p.at == at }); i >= 0 {
-		proposed[i].letters.Delivered()
+		if d.Bool() {
+			proposed[i].letters.Delivered()
+		}
 		proposed[i].relayed = d.Bool()
 	}
 }

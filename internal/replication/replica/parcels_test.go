@@ -189,3 +189,12 @@ func TestParcelsNeedLevel4(t *testing.T) {
 		t.Errorf("%d parcels were sent at level 3", r.parcels)
 	}
 }
+
+func TestATailLeavesItsLettersToTheHeadWhileTheirWayIsInDoubt(t *testing.T) {
+	r := newCourierRig(t)
+	r.tail.Doubts = func(p cluster.Peer) bool { return p != r.tail.Self }
+	r.open(1, r.members()...)
+	r.lose.Store(new(func(_ cluster.NodeName, message []byte) bool { return message[0] <= outboundKind && message[0] != 0 }))
+	// Nothing ticks, so no letter is repeated. The head's own need no link.
+	r.client.expect(r.client.call(inGuest("1", wire.Op{Code: wire.OpPut, Key: []byte("k"), Value: []byte("v")})), wire.Applied)
+}
