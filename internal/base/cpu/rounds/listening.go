@@ -6,6 +6,7 @@ import "time"
 const listeningPeriod = 250 * time.Microsecond
 
 // StartListening returns a pool that only reads. Each call passes it once, so its clock is short, and goes by the census alone.
+// Its loops do not give way, since in a process that is short of CPU all else makes more work for as long as answers lie unread.
 func StartListening(cores int) (*Pool, error) {
 	p, err := Start(cores)
 	if err == nil {

@@ -217,7 +217,7 @@ func (p *Pool) runLocked(l *loop, t *Task, now time.Time) {
 	if l.seat != nil {
 		run = longestSeatedRun
 	}
-	if t.endLocked(); now.Sub(l.runningSince) >= run {
+	if t.endLocked(); now.Sub(l.runningSince) >= run && p.pace.listensTo == nil {
 		p.mu.Unlock()
 		l.giveWayAfter(run, now)
 		p.mu.Lock()
