@@ -15,3 +15,11 @@ func TestTheClientLinksNoServerLibrary(t *testing.T) {
 		t.Fatalf("the client depends on %s", found)
 	}
 }
+
+func TestTheClientBuildsForWindows(t *testing.T) {
+	build := exec.Command("go", "build", ".")
+	build.Env = append(build.Environ(), "GOOS=windows", "GOARCH=amd64", "CGO_ENABLED=0")
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+}

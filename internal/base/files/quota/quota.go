@@ -9,7 +9,6 @@ package quota
 import (
 	"sync"
 	"sync/atomic"
-	"syscall"
 )
 
 // Files is a number of open files.
@@ -18,9 +17,7 @@ type Files int
 // limit is the process's, which Go has raised as far as it may.
 var limit = sync.OnceValue(func() Files {
 	const enough = 1 << 20
-	var limit syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // it fails only for wrong arguments
-	return Files(min(limit.Cur, enough))
+	return Files(min(systemLimit(), enough))
 })
 
 var setAside atomic.Int64
