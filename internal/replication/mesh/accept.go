@@ -27,23 +27,23 @@ func (m *Mesh) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	from := cluster.Peer{Node: cluster.NodeName(query.Get("node")), Run: cluster.RunID(run)}
-	_ = transport.NewInlet(m.Rounds, conn, incoming{m, from, &ackedStream{conn: conn}}).Run(m.ctx) // the peer's end of the link deals with a failure
+	_ = transport.NewInlet(m.Rounds, conn, incoming{m, from, &acks{conn: conn}}).Run(m.ctx) // the peer's end of the link deals with a failure
 }
 
 // incoming is one peer's stream.
 type incoming struct {
-	mesh  *Mesh
-	from  cluster.Peer
-	acked *ackedStream
+	mesh *Mesh
+	from cluster.Peer
+	acks *acks
 }
 
 // Heard counts bytes rather than frames as a sign of life, since one
 // large frame on a slow link takes longer than the limit on silence.
-func (s incoming) Heard(now time.Time) {
+func (s incoming) Heard(time.Time) {
 	if l := (*s.mesh.links.Load())[s.from]; l != nil {
 		l.heard.Store(true)
 	}
-	s.mesh.acks.afterRead(s.acked, now, s.mesh.Delay())
+	s.acks.afterRead(s.mesh.Delay())
 }
 
 func (s incoming) Frame(shard cluster.ShardID, message []byte, in *buffer.Buffer) {

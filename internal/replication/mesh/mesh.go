@@ -74,7 +74,6 @@ type Mesh struct {
 	began  time.Time
 	writes atomic.Uint64
 	delay  atomic.Int64
-	acks   acks
 
 	// links is replaced as a whole, under mu, so that Send takes no lock.
 	links atomic.Pointer[map[cluster.Peer]*link]
@@ -92,9 +91,6 @@ type Mesh struct {
 func New(ctx context.Context, o Options) *Mesh {
 	m := &Mesh{Options: o, ctx: ctx, began: time.Now(), silentTicks: SilentTicks}
 	m.links.Store(&map[cluster.Peer]*link{})
-	if o.Rounds != nil {
-		m.acks.nextRound = o.Rounds.NewTask(m.acks.sweep).WakeNextRound
-	}
 	return m
 }
 

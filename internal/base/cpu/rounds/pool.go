@@ -46,9 +46,7 @@ type Pool struct {
 	mu spin.Mutex
 	// queues has the tasks by their urgency.
 	queues [dueNow + 1]ring.Queue[*Task]
-	// later has those for the next round.
-	later []*Task
-	loops []*loop
+	loops  []*loop
 	// working counts the loops that will look at the queues soon.
 	working int
 	// called says that a loop has been woken, and has not begun to work yet. nudged says so of one that naps.
@@ -259,13 +257,7 @@ func (p *Pool) beginLocked(now time.Time) {
 			}
 		}
 	}
-	for _, t := range p.later {
-		if t.wanted.Load() == notDue {
-			t.queueLocked(dueLast)
-		}
-	}
-	clear(p.later)
-	p.later, p.mayLook = p.later[:0], period > 0
+	p.mayLook = period > 0
 }
 
 // lookAgainLocked takes in what has arrived during a clocked round's reads and steps, before the round writes.

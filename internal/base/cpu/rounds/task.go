@@ -67,20 +67,6 @@ func (t *Task) WakeToBlock() {
 // WakeLast has it run once the round's other tasks have, and those that they wake.
 func (t *Task) WakeLast() { t.wake(dueLast) }
 
-// WakeNextRound has it run last in the next round. If no clock is to begin one, it does nothing and returns false.
-func (t *Task) WakeNextRound() bool {
-	if t == nil {
-		return false
-	}
-	p := t.pool
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.period > 0 {
-		p.later = append(p.later, t)
-	}
-	return p.period > 0
-}
-
 func (t *Task) wake(u urgency) {
 	if t == nil || t.wanted.Load() >= u {
 		return
