@@ -57,6 +57,18 @@ These compare the first and the last setting on other loads, in turns of 1 or 2 
 | The peak of 32 clients | 377,000, 446,000, 469,000 | 413,000, 419,000, 467,000 |
 | The peak with all crossing | 72,000, 65,000, 65,000 | 77,000, 69,000, 65,000 |
 
+## A node is killed
+
+One of the five nodes was killed under the crowd. No call failed, but the aim that none waits over 300 ms is missed, with or without parcels.
+
+| Build | Trades/s | Longest wait, ms |
+|---|---|---|
+| Before datagrams | 36,000 | 760 |
+| With datagrams, and no parcels | 54,000 | 677 |
+| With parcels | 44,000 to 54,000 | 589, 640 and 912, and at least 806 in a fourth run |
+
+In one run the kernel closed the node's sockets after 146 ms, and the new chains answered after 175 to 190. So the rest is on the clients' side, where 139 shared each core. I did not find its cause.
+
 ## A vote on a credit stays with the head
 
 Nearly every guest in Kestrel's shape credits a seller. A local trade [may pass such a hold](cheaper-holds.md#passing-a-credit) until its vote has left, and a vote in a parcel cannot be taken back. Both ways were built, with answers from the head, and ran four turns each at 42,000 trades/s.

@@ -8,6 +8,6 @@ Area: commits over several partitions. State: fixed.
 
 **Cause.** [The tail sends letters](../the-tail-sends.md), and chose their detours as a head does, which never leads through the head. Its receipt then had the head drop its own copies.
 
-**Fix.** A tail sends letters only straight to the other head. If it doubts that link, or does not know the chain, its receipt leaves the entry's letters to the head.
+**Fix.** A tail sends letters only straight to the other head. If it doubts that link, or does not know the chain, its receipt leaves the entry's letters to the head. The tester's script then had a p99 of 10 ms, against 13 with no cut. A run just before that still failed the script's limit, while a crowded machine gave even local commits 150 ms.
 
 **Tests.** `TestATailLeavesItsLettersToTheHeadWhileTheirWayIsInDoubt`.
