@@ -77,7 +77,7 @@ The storm showed two faults, which are fixed. A full port went through all its n
 
 - **The heap on huge pages,** collapsed from outside in one node of three: no gain beyond the noise of 4%.
 - **A late worker of the load rests every 2 ms.** I thought that it starved the reading of answers. After a pause of 1.5 s the load then needed about 10 s to recover, against 2 to 4.
-- **I could not repeat the collapse** of [a paused loader](stalls.md), with or without the rule that a client keeps a connection whose bytes lie unread.
+- **I could not repeat the collapse** of [a paused loader](stalls.md), with or without the rule that a client keeps a connection whose bytes lie unread. [A likely cause](bugs/shared-readers-starved.md) was found later.
 - **Closing a client's idle HTTP connections once it has a link** did not move that 13,200.
 - **Not built: a record layer of our own** under TLS's keys. By the profile it would save about 7% of a node's CPU.
 - I took the bare acknowledgements for a large part. They are about 3 µs of a node's time, by the profile.

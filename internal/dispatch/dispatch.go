@@ -5,6 +5,7 @@
 // Its invariants:
 //   - Every attempt at a write carries the same bytes.
 //   - A call is marked as in doubt once an attempt may have arrived unanswered.
+//   - An attempt is never repeated for being slow, whether it took a datagram or the stream.
 //   - Each accepted call is finished exactly once.
 //   - A shard's calls wait in that shard's own bounded queue, so a stalled
 //     shard holds up no other.
