@@ -481,9 +481,11 @@ type laneReport struct {
 	quiet    time.Duration
 	worried  bool
 	inFlight bool
-	late     bool
-	calls    int
-	overdue  []*Call
+	// late says that the link should check for losses, and lateAfter after what time an attempt counts as late.
+	late      bool
+	lateAfter time.Duration
+	calls     int
+	overdue   []*Call
 	// due is when the lane next needs a tick.
 	due instant
 }
@@ -504,6 +506,9 @@ func (l *lane) tick(now instant, thorough bool) laneReport {
 	report.worried = report.worried || now >= l.worriesAt()
 	l.noteTravel(now)
 	late, inFlight := l.isLate(now), l.sent.Len()
+	if late {
+		report.lateAfter = l.checkAt - now
+	}
 	report.due = l.sweep(now, thorough || report.calls <= fewToSweep)
 	// Calls that are cancelled, or have little time, may all end before any is late.
 	report.late = late || l.sent.Len() < inFlight

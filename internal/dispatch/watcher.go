@@ -131,7 +131,7 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 			trouble.add(report.link, report.quiet)
 		}
 		if report.late {
-			report.link.datagramSession().Check()
+			report.link.datagramSession().Check(report.lateAfter)
 		}
 		if report.link != nil {
 			report.link.dropIfSilent(report.inFlight, now)

@@ -9,7 +9,8 @@ import (
 const (
 	// A check has the client's receipts, and the serial of its next parcel. The node answers with a report.
 	controlCheck = iota + 1
-	// A report has the node's receipts, and the parcels that the client lacks. The client answers with a repair, if the node lacks any.
+	// A report has the node's receipts, a byte that is 1 if further answers may come by datagram, and the parcels that the client lacks.
+	// The client answers with a repair, if the node lacks any.
 	controlReport
 	// A repair has parcels, each with its serial and its length.
 	controlRepair
@@ -79,7 +80,12 @@ func (e *end) repair(s serial, noteLocked func()) {
 		}
 	}
 	e.mu.Unlock()
-	if repair != nil {
-		e.owner.SendControl(repair)
+	e.send(repair)
+}
+
+// send takes the body of a control frame, or nil. Its caller does not hold e.mu.
+func (e *end) send(control []byte) {
+	if control != nil {
+		e.owner.SendControl(control)
 	}
 }

@@ -11,7 +11,7 @@
 //     acknowledged. That happens only by the parcels that go the other way.
 //   - Control frames (control.go) go on the stream. They prove a path, and carry the parcels that were lost.
 //
-// A node has no timer. Its client sees that an answer is late, and checks.
+// A node has no timer. Its client sees a gap, or that an answer is late, and checks.
 package datagram
 
 import (

@@ -14,7 +14,7 @@ func FuzzEnds(f *testing.F) {
 	f.Add(append([]byte{kindParcel, 0, 0, 0, 0, 1, 0, 0, 0}, frame...))
 	f.Add(append([]byte{controlRepair, 1, 0, 0, 0, byte(len(frame)), 0}, frame...))
 	f.Add(append(receipts{1, 2}.append([]byte{controlCheck}), 1, 0, 0, 0, 0xfe, controlMoved))
-	f.Add(receipts{2, 0}.append([]byte{controlReport}))
+	f.Add(append(receipts{2, 0}.append([]byte{controlReport}), 1))
 	f.Add(append([]byte{kindProbe}, make([]byte, maxDatagram-recordOverhead-1)...))
 	f.Add(append([]byte{kindEcho}, make([]byte, maxDatagram-recordOverhead-1)...))
 	f.Add(append([]byte{controlProof}, make([]byte, cookieSize)...))
@@ -32,7 +32,7 @@ func FuzzEnds(f *testing.F) {
 			client.Send(frame)
 			record := peer.seal(nil, piece)
 			for _, datagram := range [][]byte{record, piece} {
-				node.take(bytes.Clone(datagram), address{}, time.Time{})
+				node.take(bytes.Clone(datagram), address{}, nil, time.Time{})
 				client.take(bytes.Clone(datagram), address{}, time.Time{})
 			}
 			node.Control(piece)

@@ -79,6 +79,7 @@ func listen(at netip.AddrPort, pool *rounds.Pool, cores int, account *ledger.Acc
 			in.task, out.task = pool.NewTask(in.read), pool.NewTask(out.write)
 			inlets[i], h.outlets = in, append(h.outlets, out)
 		}
+		inlets[i%len(inlets)].sockets |= 1 << i
 	}
 	for i, u := range h.sockets {
 		unwatch, err := pool.WatchArrivals(u.fd, func() { inlets[i%len(inlets)].wake(i) })

@@ -70,8 +70,6 @@ const (
 	unsent state = 1 << iota
 	// held must not leave this node yet, though another may send it.
 	held
-	// wanted is held, and a check has shown that the client lacks it.
-	wanted
 	// relayed was left to another node.
 	relayed
 	// doubled was, and is sent by this one too. No frame may join it, since the client may have it already.

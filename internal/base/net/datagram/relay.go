@@ -118,7 +118,7 @@ func (t Ticket) Release() { t.settle(0) }
 func (t Ticket) Reclaim() { t.settle(doubled) }
 
 // Void says that this node is never to send it.
-func (t Ticket) Void() { t.settle(void | wanted) }
+func (t Ticket) Void() { t.settle(void) }
 
 func (t Ticket) settle(outcome state) {
 	s, byStream := t.session, false
@@ -128,7 +128,7 @@ func (t Ticket) settle(outcome state) {
 		if p.set(outcome); p.is(doubled) {
 			p.set(unsent)
 		}
-		if byStream = p.is(wanted) || p.is(unsent) && !s.path.Sends(); byStream {
+		if byStream = p.is(void) || p.is(unsent) && !s.path.Sends(); byStream {
 			p.unset(unsent)
 		} else if p.is(unsent) {
 			s.scheduleLocked()

@@ -42,15 +42,6 @@ func (c *client) callAndEntrust(t *testing.T) ([]byte, Ticket) {
 	return c.far.session.Entrust(nil, 1, bodyOf(number, 8))
 }
 
-func (c *client) checkOnce(t *testing.T) {
-	await(t, "a check has been answered", func() bool {
-		c.session.Check()
-		c.session.mu.Lock()
-		defer c.session.mu.Unlock()
-		return !c.session.unchecked && !c.session.checking
-	})
-}
-
 func TestAnEntrustedAnswerArrivesOnceAndNeverEarly(t *testing.T) {
 	for name, play := range map[string]func(t *testing.T, c *client, relay func(), ticket Ticket){
 		"relayed": func(t *testing.T, c *client, relay func(), ticket Ticket) {
@@ -72,6 +63,7 @@ func TestAnEntrustedAnswerArrivesOnceAndNeverEarly(t *testing.T) {
 				t.Error("the answer came early")
 			}
 			ticket.Release()
+			c.checkOnce(t)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -267,9 +267,25 @@ func (c *client) awaitAnswers(t *testing.T, checks bool) {
 		done := len(c.arrivals) == int(c.next)
 		c.mu.Unlock()
 		if !done && checks {
-			c.session.Check()
+			c.session.Check(0)
 		}
 		return done && !c.session.Checking()
+	})
+}
+
+// checkOnce returns when a check has had its report, unless nothing can be lost.
+func (c *client) checkOnce(t *testing.T) {
+	t.Helper()
+	checks, s := &c.far.session.out.hub.Counts.Checks, c.session
+	before := checks.Load()
+	await(t, "a check has been answered", func() bool {
+		s.mu.Lock()
+		checking, done := s.checking, checks.Load() > before || !s.unchecked
+		s.mu.Unlock()
+		if !checking && !done {
+			s.Check(0)
+		}
+		return !checking && done
 	})
 }
 

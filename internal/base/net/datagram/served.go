@@ -33,13 +33,12 @@ type Served struct {
 	// proved is where answers go. remote and local are the stream's addresses.
 	proved        address
 	remote, local [16]byte
-	// answers says that they go by datagram, since the last calls have come so, after the last check. checked is the serial that followed that.
+	// answers says that they go by datagram, since the last calls have come so.
 	answers bool
-	// due says that the outlet has the session on its list. It then owes what is unsent, and what the next two say.
-	due, owesEcho, owesReport bool
+	// due says that the outlet has the session on its list. It then owes what is unsent, and perhaps an echo.
+	due, owesEcho bool
 	// toldMoved says that controlMoved has been sent since the last proof.
 	toldMoved bool
-	checked   serial
 	relay     relayRecord
 
 	// rare has what calls and answers do not need.
@@ -51,8 +50,10 @@ type rare struct {
 	candidate address
 	cookie    []byte
 	direct    bool
-	// asked has the receipts of the last check.
-	asked receipts
+	// inlet has read the last probe, and so reads the parcels.
+	inlet *inlet
+	// report is nil unless a check awaits it. It then has its parcels, and room for the rest.
+	report []byte
 }
 
 // Start makes a session from Grant take datagrams. It comes before any other call but Close.
@@ -125,17 +126,10 @@ func (s *Served) prepareToSeal() {
 
 // write adds what is due to the outlet's batch, and reports whether that had room for it all.
 func (s *Served) write(o *outlet) (done bool) {
-	var report []byte
 	s.mu.Lock()
-	if s.owesReport && !s.closed {
-		report = s.reportLocked()
-	}
+	defer s.mu.Unlock()
 	done = s.closed || s.sealLocked(o)
 	s.due = !done
-	s.mu.Unlock()
-	if report != nil {
-		s.owner.SendControl(report)
-	}
 	return done
 }
 
@@ -159,30 +153,6 @@ func (s *Served) sealLocked(o *outlet) (done bool) {
 		}
 	}
 	return true
-}
-
-// reportLocked runs late in a round, when the datagrams that were sent before the check have been read.
-func (s *Served) reportLocked() []byte {
-	report, repaired, missed := s.got.append([]byte{controlReport}), 0, false
-	for p := range s.outbox.all() {
-		switch {
-		case s.rare.asked.has(p.serial()) || p.is(streamed):
-		case p.is(held):
-			p.set(wanted)
-		default:
-			missed = missed || p.is(relayed) && !p.is(doubled)
-			// The client takes it for lost unless its datagram comes too.
-			leaves := p.is(unsent)
-			if report, repaired = p.appendStreamed(report), repaired+1; leaves {
-				p.set(unsent)
-			}
-		}
-	}
-	if s.owesReport = false; missed {
-		s.relay.missed()
-	}
-	s.out.hub.Counts.Repaired.Add(uint64(repaired))
-	return report
 }
 
 // Control takes the body of a frame for ControlShard.
@@ -209,14 +179,53 @@ func (s *Served) Control(body []byte) {
 	}
 }
 
+// takeCheck changes nothing in how answers go. Most checks come when the node is behind, and a stream would cost it twice as much.
 func (s *Served) takeCheck(client receipts, next serial) error {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.answers, s.checked, s.owesReport, s.rare.asked = false, next, true, client
-	s.scheduleLocked()
 	byRelay, err := s.acknowledgeLocked(client.next)
+	if err != nil || s.rare.report != nil {
+		s.mu.Unlock()
+		return errMalformed
+	}
 	s.relay.arrived(byRelay)
-	return err
+	s.rare.report = s.appendMissingLocked(make([]byte, 2+receiptsSize), client)
+	in, lacks := s.rare.inlet, s.got.next.before(next)
+	s.mu.Unlock()
+	if lacks && in != nil {
+		in.reportAfterReading(s)
+	} else {
+		s.report()
+	}
+	return nil
+}
+
+// appendMissingLocked leaves what has not left yet to a later check.
+func (s *Served) appendMissingLocked(b []byte, client receipts) []byte {
+	missed := false
+	for p := range s.outbox.all() {
+		if !client.has(p.serial()) && !p.is(unsent|held|streamed) {
+			b, missed = p.appendStreamed(b), missed || p.is(relayed) && !p.is(doubled)
+			s.out.hub.Counts.Repaired.Add(1)
+		}
+	}
+	if missed {
+		s.relay.missed()
+	}
+	return b
+}
+
+func (s *Served) report() {
+	s.mu.Lock()
+	report, goesOn := s.rare.report, s.answers
+	for p := range s.outbox.all() {
+		goesOn = goesOn || !p.is(streamed)
+	}
+	if s.got.append(append(report[:0], controlReport)); goesOn {
+		report[1+receiptsSize] = 1
+	}
+	s.rare.report = nil
+	s.mu.Unlock()
+	s.send(report)
 }
 
 // takeProof ignores the cookie of an earlier address. The client then hears that it has moved.
@@ -243,7 +252,7 @@ func (s *Served) prepareToTake() {
 }
 
 // take reports whether a record has passed.
-func (s *Served) take(record []byte, from address, now time.Time) bool {
+func (s *Served) take(record []byte, from address, in *inlet, now time.Time) bool {
 	if from.ip != s.remote || !s.gate.Admits() {
 		return false
 	}
@@ -256,7 +265,7 @@ func (s *Served) take(record []byte, from address, now time.Time) bool {
 	case isParcel(content):
 		err = s.takeParcel(content, from, now)
 	case content[0] == kindProbe && len(record) == maxDatagram:
-		s.takeProbe(idOf(content[1:]), addressIn(content[1+idSize:]), from)
+		s.takeProbe(idOf(content[1:]), addressIn(content[1+idSize:]), from, in)
 	default:
 		err = errMalformed
 	}
@@ -277,9 +286,7 @@ func (s *Served) takeParcel(content []byte, from address, now time.Time) error {
 	byRelay, err := s.acknowledgeLocked(acknowledged)
 	s.relay.arrived(byRelay)
 	s.relay.judge(content[0]&afterRelay != 0, &s.outbox)
-	if !number.before(s.checked) {
-		s.answers, s.checked = from == s.proved, number
-	}
+	s.answers = from == s.proved
 	// The proof of a candidate may be on its way.
 	moved := from != s.proved && !s.toldMoved && (from != s.rare.candidate || s.rare.cookie == nil)
 	s.toldMoved = s.toldMoved || moved
@@ -293,11 +300,11 @@ func (s *Served) takeParcel(content []byte, from address, now time.Time) error {
 	return err
 }
 
-func (s *Served) takeProbe(id uint64, own, from address) {
+func (s *Served) takeProbe(id uint64, own, from address, in *inlet) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := s.rare
-	if from != r.candidate || r.cookie == nil {
+	if r.inlet = in; from != r.candidate || r.cookie == nil {
 		r.candidate, r.cookie = from, randomBytes(cookieSize)
 	}
 	if s.sealer.to, r.direct = id, own == from; s.path.Sends() {

@@ -22,6 +22,9 @@ const (
 	// TCP mends them sooner on a busy stream. A socket that overflows in a stall is only one loss.
 	lossWeight  = 200
 	mostTrouble = 500
+	// longestCheck bounds the time between checks. When a report takes longer the calls take the stream, so that datagrams hide no dead one.
+	longestCheck = 500 * time.Millisecond
+	calmAfter    = 2 * longestCheck
 	// So many answers that show a gap bring a check, as three acknowledgements do in TCP. Fewer may only have passed a datagram.
 	gapSigns = 3
 )
@@ -39,8 +42,14 @@ type Session struct {
 	touches [2]prefetch.Extent
 	// usable says that the path has carried a probe and its echo, and has not failed since.
 	usable bool
-	// unchecked says that a parcel has been sent since the last check, and checking that the report has yet to come.
+	// unchecked says that something may be lost which no check has asked about, and checking that a report has yet to come.
 	unchecked, checking bool
+	// The last check was made at checkedAt, before the parcel with the serial checked.
+	checked   serial
+	checkedAt uint32
+	// Check was last called at lateAt, and has made so many checks since it last rested for calmAfter.
+	lateAt uint32
+	checks uint8
 	// wanted says that frames have been turned away since the last probe, and dormant that the next waits for that.
 	wanted, dormant bool
 	// putOff says that the last call of Check has left it to the next.
@@ -70,6 +79,8 @@ var (
 // millis wraps around.
 func millis() uint32 { return uint32(time.Since(started).Milliseconds()) }
 
+func between(from, to uint32) time.Duration { return time.Duration(to-from) * time.Millisecond }
+
 var idleRecords = sync.Pool{New: func() any { return new([maxDatagram]byte) }}
 
 // Send reports whether the session has taken the frames. If not, the stream must. It never blocks.
@@ -81,7 +92,8 @@ func (s *Session) Send(frames []byte) bool {
 	s.sealer.prefetch()
 	prefetch.WriteSlice(s.outbox.bytes[:min(cap(s.outbox.bytes), len(s.outbox.bytes)+len(frames))])
 	prefetch.Write(s.udp)
-	if !s.usable || s.checking || s.closed {
+	now := millis()
+	if !s.usable || s.checking && between(s.checkedAt, now) > longestCheck || s.closed {
 		s.wantLocked()
 		s.mu.Unlock()
 		return false
@@ -90,14 +102,14 @@ func (s *Session) Send(frames []byte) bool {
 		// The answers have taken the stream, or one was lost whose call has ended.
 		check := s.checkLocked()
 		s.mu.Unlock()
-		s.owner.SendControl(check)
+		s.send(check)
 		return false
 	}
 	s.outbox.bytes = append(s.outbox.bytes, frames...)
 	room := idleRecords.Get().(*[maxDatagram]byte)
 	defer idleRecords.Put(room)
 	p := s.outbox.end()
-	binary.LittleEndian.PutUint32(p.stamp(), millis())
+	binary.LittleEndian.PutUint32(p.stamp(), now)
 	number, record := p.serial(), s.sealer.seal(room[:0], p.content(s.got, s.flags))
 	s.unchecked, s.flags = true, 0
 	s.mu.Unlock()
@@ -107,24 +119,27 @@ func (s *Session) Send(frames []byte) bool {
 	return true
 }
 
-// Check has what was lost in either direction sent again on the stream. The node then answers there until
-// the next Send, so a slow call needs one check. Call it again and again while a call is late: mostly it does nothing.
-func (s *Session) Check() {
+// Check has what was lost in either direction sent again on the stream. Call it again and again while a call is late,
+// with the time after which that counted as late. While calls stay late, the checks grow up to eight times as far apart.
+func (s *Session) Check(after time.Duration) {
 	if s == nil {
 		return
 	}
 	var check []byte
 	s.mu.Lock()
-	if s.unchecked && !s.checking && !s.closed {
+	now := millis()
+	if between(s.lateAt, now) > calmAfter {
+		s.checks = 0
+	}
+	s.lateAt = now
+	if s.unchecked && !s.checking && !s.closed && (s.checks == 0 || between(s.checkedAt, now) >= min(after<<s.checks, longestCheck)) {
 		// An answer that lies unread shows that this process is late.
 		if s.putOff = !s.putOff && s.udp.hasUnread(); !s.putOff {
-			check = s.checkLocked()
+			check, s.checks = s.checkLocked(), min(s.checks+1, 3)
 		}
 	}
 	s.mu.Unlock()
-	if check != nil {
-		s.owner.SendControl(check)
-	}
+	s.send(check)
 }
 
 // Checking reports whether a check waits for the node's answer on the stream.
@@ -140,8 +155,12 @@ func (s *Session) Checking() bool {
 // HasUnread reports whether datagrams have come for the session's Socket, and only wait for its reader.
 func (s *Session) HasUnread() bool { return s != nil && s.udp.hasUnread() }
 
+// checkLocked returns nil while another check is under way.
 func (s *Session) checkLocked() []byte {
-	s.unchecked, s.checking, s.gaps = false, true, 0
+	if s.checking {
+		return nil
+	}
+	s.unchecked, s.checking, s.gaps, s.checked, s.checkedAt = false, true, 0, s.outbox.next, millis()
 	return binary.LittleEndian.AppendUint32(s.got.append([]byte{controlCheck}), uint32(s.outbox.next))
 }
 
@@ -157,8 +176,8 @@ func (s *Session) Control(body []byte) {
 	}
 	err := errMalformed
 	switch {
-	case len(body) > receiptsSize && body[0] == controlReport:
-		err = s.takeReport(receiptsIn(body[1:]), body[1+receiptsSize:])
+	case len(body) > 1+receiptsSize && body[0] == controlReport:
+		err = s.takeReport(receiptsIn(body[1:]), body[1+receiptsSize] != 0, body[2+receiptsSize:])
 	case len(body) > 0 && body[0] == controlRepair:
 		_, err = s.takeStreamed(body[1:])
 	case len(body) == 1 && body[0] == controlMoved:
@@ -172,7 +191,7 @@ func (s *Session) Control(body []byte) {
 	}
 }
 
-func (s *Session) takeReport(node receipts, parcels []byte) error {
+func (s *Session) takeReport(node receipts, goesOn bool, parcels []byte) error {
 	lostAnswers, err := s.takeStreamed(parcels)
 	if err != nil {
 		return err
@@ -181,8 +200,8 @@ func (s *Session) takeReport(node receipts, parcels []byte) error {
 	_, err = s.acknowledgeLocked(node.next)
 	repair := []byte{controlRepair}
 	for p := range s.outbox.all() {
-		if !node.has(p.serial()) && !p.is(streamed) {
-			if repair = p.appendStreamed(repair); int64(millis()-binary.LittleEndian.Uint32(p.stamp())) > longestRepair.Milliseconds() {
+		if p.serial().before(s.checked) && !node.has(p.serial()) && !p.is(streamed) {
+			if repair = p.appendStreamed(repair); between(binary.LittleEndian.Uint32(p.stamp()), millis()) > longestRepair {
 				err = errLongLost
 			}
 		}
@@ -190,6 +209,8 @@ func (s *Session) takeReport(node receipts, parcels []byte) error {
 	if s.overtaken = lostAnswers; len(repair) > 1 {
 		s.overtaken = 0
 	}
+	// A datagram that was only late would have the node answer by datagram again.
+	s.unchecked = s.unchecked || goesOn || len(repair) > 1
 	// After a failure no check may follow, since the node would then ask for nothing.
 	if s.checking = err != nil; lostAnswers > 0 || len(repair) > 1 {
 		s.troubleLocked()
@@ -304,9 +325,7 @@ func (s *Session) takeParcel(content []byte, byRelay bool, now time.Time) error 
 		check = s.checkLocked()
 	}
 	s.mu.Unlock()
-	if check != nil {
-		s.owner.SendControl(check)
-	}
+	s.send(check)
 	if isNew && err == nil {
 		s.owner.Receive(frames, now)
 	}

@@ -169,21 +169,69 @@ func TestAPathThatFailsIsLeftAndTriedAgain(t *testing.T) {
 	}
 }
 
-func TestASlowCallIsNotSentAgainAndNeedsOneCheck(t *testing.T) {
+func TestASlowCallMovesNothingToTheStream(t *testing.T) {
 	n := plainNode(t)
 	n.take = func(served, []byte) {}
 	c, m := behindMiddle(t, n)
 	c.send(100)
 	await(t, "the call has come", func() bool { return c.far.count(0) == 1 })
-	for range 10 {
-		c.session.Check()
-		await(t, "the report has come", func() bool { return !c.session.Checking() })
+	c.checkOnce(t)
+	began := time.Now()
+	for range 50 {
+		c.session.Check(time.Hour)
+		time.Sleep(time.Millisecond)
 	}
-	m.set(func(bool, []byte) [][]byte { return nil })
+	await(t, "the report has come", func() bool { return !c.session.Checking() })
+	if checks := n.hub.Counts.Checks.Load(); checks > 2+uint64(time.Since(began)/longestCheck) {
+		t.Errorf("there were %d checks", checks)
+	}
 	c.far.answer(bodyOf(0, 100))
+	if c.awaitAnswers(t, false); c.bySession != 1 || n.hub.Counts.Repaired.Load() != 0 {
+		t.Errorf("%d answers came by datagram, and %d datagrams were repaired", c.bySession, n.hub.Counts.Repaired.Load())
+	}
+
+	c.send(100)
+	await(t, "the call has come", func() bool { return c.far.count(1) == 1 })
+	c.checkOnce(t)
+	m.set(func(bool, []byte) [][]byte { return nil })
+	c.far.answer(bodyOf(1, 100))
+	c.awaitAnswers(t, true)
+	c.expectAllOnce(t)
+}
+
+func TestACallThatWaitsInTheNodesSocketIsNotLost(t *testing.T) {
+	n := plainNode(t)
+	n.take = func(served, []byte) {}
+	c := n.connect(t, n.address)
+	c.awaitProof(t)
+	for _, u := range n.hub.sockets {
+		u.open.Lock()
+	}
+	c.send(8)
+	await(t, "the node has a check", func() bool {
+		c.session.Check(0)
+		return n.hub.Counts.Checks.Load() > 0
+	})
+	time.Sleep(20 * time.Millisecond)
+	for _, u := range n.hub.sockets {
+		u.open.Unlock()
+	}
+	if await(t, "the report has come", func() bool { return !c.session.Checking() }); c.session.CheckAfter() == troubledCheckAfter {
+		t.Error("the call counts as lost")
+	}
+}
+
+func TestChecksEndOnceAllTakesTheStream(t *testing.T) {
+	n := plainNode(t)
+	c := n.connect(t, n.address)
+	c.awaitProof(t)
+	c.send(8)
 	c.awaitAnswers(t, false)
-	if counts := &n.hub.Counts; counts.Checks.Load() != 1 || counts.Repaired.Load() != 0 {
-		t.Errorf("%d checks repaired %d", counts.Checks.Load(), counts.Repaired.Load())
+	c.send(largestBody + 1)
+	c.awaitAnswers(t, false)
+	c.checkOnce(t)
+	if c.checkOnce(t); n.hub.Counts.Checks.Load() != 1 {
+		t.Errorf("there were %d checks", n.hub.Counts.Checks.Load())
 	}
 }
 
@@ -368,12 +416,12 @@ func TestACallThatWasLostLongAgoEndsTheStreamAndNeverArrives(t *testing.T) {
 	binary.LittleEndian.PutUint32(lost.stamp(), millis()-uint32(longestRepair.Milliseconds())-1)
 	c.session.mu.Unlock()
 	await(t, "the stream is to end", func() bool {
-		c.session.Check()
+		c.session.Check(0)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		return errors.Is(c.failure, errLongLost)
 	})
-	c.send(8)
+	c.write(1, bodyOf(1, 8))
 	if await(t, "a later call is answered", func() bool { return c.count(1) == 1 }); c.far.count(0) > 0 {
 		t.Error("the lost call has arrived")
 	}
@@ -399,13 +447,11 @@ func TestSocketsThatOverflowLoseNoCall(t *testing.T) {
 		u.open.Unlock()
 	}
 	for _, c := range clients {
-		c.session.Check()
-	}
-	for _, c := range clients {
-		c.awaitAnswers(t, true)
-		if c.expectAllOnce(t); !c.usable() {
+		if c.checkOnce(t); !c.usable() {
 			t.Error("one overflow has ended the use of datagrams")
 		}
+		c.awaitAnswers(t, true)
+		c.expectAllOnce(t)
 	}
 	if n.hub.Counts.Repaired.Load() == 0 {
 		t.Error("no socket overflowed")
