@@ -7,9 +7,16 @@ Area: backups and archives. State: partly fixed.
 | How it showed | Cause | Since then |
 |---|---|---|
 | A realm's move into a live cluster now needs `--merge`. That was killed, a sword was sold, and the second run brought it back | A merge's commits had no IDs of their own | They have the same IDs as any import's, until a run has finished |
-| After a rebuild that lost nothing, up to half of all copies under a new name were refused, for good | Each shard stamps the rebuild with its own time, and a partition's export has only its own shard's | An export also counts as later than the edge of its expiring IDs. So the refusals end after one `--id-window`, and the error says so |
+| After a rebuild that lost nothing, up to half of all copies under a new name were refused, for good | Each shard stamps the rebuild with its own time, and a partition's export has only its own shard's | A copy no longer looks at losses. So one that a forced recovery has lost can be made again, as in 0.8.0 |
 | `forget-ids --all` in one partition, between two runs, let its batch in again once all of that batch's keys had gone | The claim lies in another partition | Open. Sparing those IDs would leave the partition's name behind after an erasure |
 
-An export has no time of its own. One in every export would end the second find at once, but two exports of the same data would never be equal as text.
+**A second tester broke the first cures** (488975a4).
 
-**Tests.** `TestASecondRunOfAnInterruptedMergeBringsNothingBack` and `TestAnOldLossBarsNoCopyOfANewExport`. The third find has none.
+- They dated an export by the edge of its expiring IDs. That is no clock: it stands still in a quiet shard, whose copies stayed refused. So the rule went.
+- A merge noted its end in the partition `-`, and so needed that shard. It now uses its own first partition.
+- A second run that met a sold item advised `--merge`, and a third then doubled it. It now says that the import has finished.
+- **Open:** a second run still brings an item back if the file had been merged once before, or if its commit met a key that was there already.
+
+No tester has seen these last changes.
+
+**Tests.** `TestASecondRunOfAnInterruptedMergeBringsNothingBack`, `TestAnOldLossBarsNoCopy`, and the marked half of `TestAnImportDoesNotRefillALostPartition`. The other open cases have none.

@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -69,8 +71,14 @@ func (h *inputHash) note(r row) {
 
 func (h *inputHash) finish() { h.text = fmt.Sprintf("%x", h.hasher.Sum128().Bytes()) }
 
-// home is the partition of the claim. Two imports into one cluster must meet there.
-func (m *importer) home() string { return cmp.Or(m.copy, anyPartition) }
+// home is the partition of the claim and the steps. Two imports into one cluster must meet there.
+// A merge has no claim, and needs no shard but those of its lines.
+func (m *importer) home() string {
+	if m.Merge {
+		return slices.Min(slices.Collect(maps.Keys(m.repeats.greatest)))
+	}
+	return cmp.Or(m.copy, anyPartition)
+}
 
 // These steps of an import stand beside the numbers of its batches.
 const firstStep, lastStep = "begun", "finished"

@@ -82,7 +82,7 @@ func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, o Impo
 	if err != nil {
 		return 0, fmt.Errorf("%w\nThe import is %w: the first %d lines are done, and some later ones may be. Run it again to store all", err, ErrUnfinished, doneLine)
 	}
-	if err := m.differences.err(errors.New("each key has now been stored once, but some have changed since, and were not stored again")); err != nil {
+	if err := m.differences.err(errChanged, againAdvice); err != nil {
 		return 0, err
 	}
 	if m.spared.Load() > 0 {
@@ -90,6 +90,10 @@ func Import(ctx context.Context, client *catena.Client, in io.ReadSeeker, o Impo
 	}
 	return keys - m.spared.Load(), nil
 }
+
+var errChanged = errors.New("the import has finished, but keys that an earlier run had stored have changed since, and were not stored again")
+
+const againAdvice = "Nothing is left to do if clients have changed them. A further import with --merge would bring them back"
 
 // IsRefusal reports whether an import has ended because of what the cluster has, or has had.
 func IsRefusal(err error) bool {
@@ -108,16 +112,20 @@ func (m *importer) planExport(ctx context.Context) (func(context.Context, *batch
 		return m.storeOnce, notNew
 	}
 	_, _, err := m.eachBatch(ctx, "compared", m.noteDifferences)
-	return skip, cmp.Or(err, m.differences.err(notNew))
+	return skip, cmp.Or(err, m.differences.err(notNew, mergeAdvice))
 }
 
 // planMerge has a merge store each batch once too, until it has finished. A further one is then meant to store them again.
 func (m *importer) planMerge(ctx context.Context) (func(context.Context, *batch) error, error) {
+	if m.rows.Load() == 0 {
+		return m.store, nil
+	}
+	m.hash.text += "-merge"
 	reached, err := m.findStage(ctx)
 	if err == nil {
 		err = m.findClashes(ctx)
 	}
-	if err != nil || reached == finished || m.rows.Load() == 0 {
+	if err != nil || reached == finished {
 		return m.store, err
 	}
 	m.fills, m.stage = true, storing
@@ -162,8 +170,8 @@ type importer struct {
 	needs  release.Level
 	bounds bounds
 	runs   runs
-	// madeAfter is the latest loss or edge of IDs in any line.
-	madeAfter ids.Millis
+	// lost is the latest loss in any line.
+	lost ids.Millis
 	// spared counts the keys that have another value than their expired line.
 	spared atomic.Int64
 }
@@ -181,7 +189,7 @@ func (m *importer) check(ctx context.Context) error {
 			m.bounds.note(r.asID(), m.Into != "")
 			m.runs.note(r.asID())
 			lost, _, _ := record.TimesOfFence(&r.asID().Value)
-			m.madeAfter = max(m.madeAfter, lost, record.EdgeIn(&r.asID().Value))
+			m.lost = max(m.lost, lost)
 			if m.ids++; r.asID().IsFence() {
 				m.needs = max(m.needs, record.LevelOfID(&r.asID().Value))
 			}

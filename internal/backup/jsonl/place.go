@@ -61,10 +61,11 @@ func (m *importer) checkPlace(ctx context.Context) (err error) {
 	return m.withCut(ctx, m.copy, func(cut *control.Cut) error {
 		for _, part := range cut.Parts {
 			switch {
-			// A loss from before the input was made has hidden no import of it.
-			case part.LostElsewhere() > m.madeAfter:
-				return m.notNew("may have lost part of its history in a forced recovery, and the export was not made at least one --id-window after that")
-			case m.copy == "" && m.stage == unclaimed && part.Version != 0:
+			case m.copy != "":
+			// A loss that the input knows of came before it, and so has hidden no import of it.
+			case part.LostElsewhere() > m.lost:
+				return m.notNew("may have lost part of its history in a forced recovery")
+			case m.stage == unclaimed && part.Version != 0:
 				return m.notNew("has been written to")
 			}
 		}
@@ -150,9 +151,9 @@ func (m *importer) noteDifferences(ctx context.Context, b *batch) error {
 }
 
 // err says why the keys that differ are not stored, if any does.
-func (d *differences) err(why error) error {
+func (d *differences) err(why error, advice string) error {
 	if len(d.byPartition) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w. What has been moved or spent %w, in:%s\n%s", why, ErrWouldDouble, listOf(slices.Collect(maps.Values(d.byPartition))), mergeAdvice)
+	return fmt.Errorf("%w. What has been moved or spent %w, in:%s\n%s", why, ErrWouldDouble, listOf(slices.Collect(maps.Values(d.byPartition))), advice)
 }

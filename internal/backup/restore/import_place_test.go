@@ -140,7 +140,15 @@ func TestAnImportDoesNotRefillALostPartition(t *testing.T) {
 		s.commit(catena.NewTxn(buyer).Put("sword", nil).In(into).Delete("sword"))
 		s.loseShard(lost)
 		s.run("thaw", "--without-restore")
-		s.refusesImport(lines, "--partition", into)
+		if into == "realm" {
+			s.refusesImport(lines, "--partition", into)
+			continue
+		}
+		var broken error
+		if _, code := s.command(lines, io.Discard, "import", "--partition", into); code == 0 {
+			broken = errors.New("the copy has its sword again")
+		}
+		knownbug.Shows(t, "a copy that a forced recovery has lost can be imported again", broken)
 	}
 }
 
@@ -173,19 +181,16 @@ func TestASecondRunOfAnInterruptedMergeBringsNothingBack(t *testing.T) {
 	}
 }
 
-func TestAnOldLossBarsNoCopyOfANewExport(t *testing.T) {
+func TestAnOldLossBarsNoCopy(t *testing.T) {
 	testcluster.Parallel(t)
 	testcluster.InjectsFaults(t)
-	s := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true, IDWindow: 2 * time.Second})
+	s := start(t, launch.Settings{Nodes: 2, Replicas: 1, Shards: 2, AwaitRestore: true})
 	s.run("thaw", "--without-restore")
 	names := testcluster.PartitionsByShard("realm-", 2)
+	s.commit(catena.NewTxn(names[0]).Put("sword", nil))
 	s.loseShard(1)
 	s.run("thaw", "--without-restore")
-	eventually(t, "a new export goes into the shard that had the loss", func() bool {
-		if s.commitOnceOpen(catena.NewTxn(names[0]).Put("sword", nil)) != nil {
-			return false
-		}
-		_, code := s.command(s.export("--partition", names[0]), io.Discard, "import", "--partition", names[1])
-		return code == 0
-	})
+	if s.importText(s.export("--partition", names[0]), "--partition", names[1]); !must(s.client.Get(t.Context(), names[1], "sword")).Exists() {
+		t.Error("the copy lacks its key")
+	}
 }

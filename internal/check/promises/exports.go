@@ -59,9 +59,7 @@ func (o *operator) keepImporting(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		// After a forced recovery no partition is known to be unused.
-		hadLoss := w.options.Forced && w.options.Disk == 0 && !w.options.forcesApart()
-		if _, err := o.persist("import", file, "--partition", name, fmt.Sprint("--merge=", hadLoss)); err != nil {
+		if _, err := o.persist("import", file, "--partition", name); err != nil {
 			return err
 		}
 		return o.inspectCopy(p, name, viaImport, ran)

@@ -73,14 +73,6 @@ func CopiedIn(v *wire.Value) ids.Millis {
 	return 0
 }
 
-// EdgeIn returns the edge of a MarkerBefore. It is zero for a row that names an ID, whose time a caller has chosen.
-func EdgeIn(v *wire.Value) ids.Millis {
-	if at, rest := TimeOfTombstone(v); len(rest) == 1 {
-		return at + 1
-	}
-	return 0
-}
-
 // MarkerName returns that of the row for an expiring ID, or with nil for all IDs before a time.
 func MarkerName(partition, id []byte) []byte {
 	return new(sha256.Sum256(append(wire.AppendBytes([]byte("copied ID"), partition), id...)))[:]
