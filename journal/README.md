@@ -64,6 +64,13 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [wide-clusters](wide-clusters.md) | Many nodes, many clients and TLS: the order of a round, and its period |
 | [crowds](crowds.md) | Why a storm of connections fed itself, and what a call costs with 1,000 clients |
 | [lone-calls](lone-calls.md) | What a lone call costs a node and the load, and 5,000 clients |
+| [datagrams](datagrams.md) | Small calls in sealed datagrams: the session, and the node |
+| [calls-in-datagrams](calls-in-datagrams.md) | The same in the client: when it checks for a loss, and what the load costs |
+| [the-tail-sends](the-tail-sends.md) | Answers and votes that leave from the tail |
+| [pace-of-a-crowd](pace-of-a-crowd.md) | The period by the load, what a crowd's slowest calls wait for, and why reads get no common confirmation |
+| [bytes-to-files](bytes-to-files.md) | Blocks in brief steps, and why the log has no AIO |
+| [small-steps](small-steps.md) | The store's cost in small batches, and a node's garbage |
+| [cost-of-saves](cost-of-saves.md) | What saves and the streams between nodes cost: five trials, none kept |
 | [cache-misses](cache-misses.md) | Cache misses and threads |
 | [store-cpu](store-cpu.md) | The store's CPU |
 | [node-log](node-log.md) | One log for all of a node's shards |
@@ -159,7 +166,7 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [times-in-order](times-in-order.md) | Which clock gives a commit its time, so that a restore to any time is a past state |
 | [archive](archive.md) | Continuous backup, restore to a time or of one partition, and the standby. *Superseded in part* |
 | [ceding-and-backlog](ceding-and-backlog.md) | Why a promotion writes into the old cluster's logs, and why an archive's backlog is held |
-| [import-claims](import-claims.md) | How an import knows what it has stored, and which partitions it may fill |
+| [import-claims](import-claims.md) | Where an export may go, and how an import knows what it has stored |
 | [restart-and-standby](restart-and-standby.md) | Why a cluster with a standby waits for its archiver after a power cut |
 | [refills-and-imports](refills-and-imports.md) | What a refill, an import and a copy must bring |
 | [a-loss-in-a-whole-export](a-loss-in-a-whole-export.md) | Why a whole export's loss goes to every shard. *Superseded* |

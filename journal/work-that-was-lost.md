@@ -8,7 +8,7 @@ These figures are from notes and from memory. **No existing commit reproduces th
 
 | Design | What it had reached | Today |
 |---|---|---|
-| Small calls in sealed UDP datagrams after DTLS 1.3's record layer, log writes by the kernel's AIO, guests' votes from the tail, and reads held for a common confirmation | Crowd scores of 120,000, 120,000 and 110,000 in steps of 10 s. Two minutes at 110,000 did not hold in every 10 s. Trades between realms had a p99 of 9 ms at 40,000/s | Not rebuilt. [Within TLS on TCP](lone-calls.md), CPU ends the rise near 84,000 |
+| Small calls in sealed UDP datagrams after DTLS 1.3's record layer, log writes by the kernel's AIO, guests' votes from the tail, and reads held for a common confirmation | Crowd scores of 120,000, 120,000 and 110,000 in steps of 10 s. Two minutes at 110,000 did not hold in every 10 s. Trades between realms had a p99 of 9 ms at 40,000/s | [Datagrams](datagrams.md) and [the tail's votes](the-tail-sends.md) are built again. [AIO](bytes-to-files.md) and [a common confirmation](pace-of-a-crowd.md#confirmations-not-built) were measured, and would not pay |
 | Saves that stay in their drafts, longer distances between flushes, and parallel look-ups in the collector | Cold scores of 40,000, 40,000 and 50,000 | [Other causes](thirty-times-the-memory.md) were found this time, and few saves missed their drafts |
 | A log that is hedged on a second drive | Built, with one exception: a second folder that was rolled back by under half a second went unnoticed | Not rebuilt. Every slow sync still reaches the caller |
 | Garbage collections at common moments | No gain of its own on record | Built again, [measured, and deleted](stalls.md) |
@@ -16,8 +16,6 @@ These figures are from notes and from memory. **No existing commit reproduces th
 | A limit on a certificate's calls, and a command that rewrites a node's files | Built | Not rebuilt |
 
 They had prices too. With AIO, a killed node's sockets closed 60 ms later. One waiting caller paid 20 to 40 µs more. On 120 machines the rate without failed calls was set by a few weak hosts, with or without datagrams.
-
-**Datagrams are the next step for the crowd.** They are the one design that has been seen to reach the target.
 
 ## Why CI failed
 
