@@ -42,7 +42,7 @@ Five nodes of 2 cores served 834 clients in Kestrel's shape, with a tenth of the
 | Letters | 2.96 | 3.49 | 7.01 | 0.4 | 0.42% | 134 to 153 |
 | **Letters and answers** | 2.91 | **2.58** | **5.98** | **−0.6** | 0.32% | 127 to 159 |
 
-Answers take 0.9 ms off every trade. Letters only shorten the holds here, for the reason below. The turns cannot show a change in CPU. In a profile of nine nodes at 119,000 trades/s, parcels took about 2% of the loops' time. **So this saves no CPU by itself.** It pays only through longer rounds, and gets are now the slower kind of call.
+Answers take 0.9 ms off every trade. Letters only shorten the holds here, for the reason below. The turns cannot show a change in CPU. In a profile of nine nodes at 119,000 trades/s, parcels took about 2% of the loops' time. **So this saves no CPU by itself.** [Longer rounds](pace-of-a-crowd.md), which were to pay for it, were not kept. It stays for the time that it saves: trades used to reach their limit before gets, and now reach it after them.
 
 These compare the first and the last setting on other loads, in turns of 1 or 2 s. The first had the five nodes, and the others three. Most ran beside a job that crowded the machine.
 
