@@ -12,13 +12,9 @@ const (
 	longestPeriod   = time.Millisecond
 	// busyPeriod is the least for a busy node, whose steps and syncs gain from a clock however few streams it has (journal/two-rounds.md).
 	busyPeriod = 600 * time.Microsecond
-	// With several seats the streams ask for no more than that: the loops have their cores anyway, and lengthen a round as far as its tasks need.
-	// This applies from so many cores in use. Its own cost would keep a node on two seats whose work fits on one.
+	// With several seats it is also the longest: those have their cores anyway, and lengthen a round as far as its tasks need (journal/pace-of-a-crowd.md).
+	// That applies from so many cores in use. Its own cost would keep a node on two seats whose work fits on one.
 	seatedPeriodFrom = 1.25
-	// A node near its limit has longer rounds still, which leave its cores some idle time for flushes and collections.
-	// The period rises to limitPeriod between these shares of its cores (journal/pace-of-a-crowd.md).
-	limitPeriod        = 1400 * time.Microsecond
-	nearLimit, atLimit = 0.75, 0.95
 	// Behind a queue in the network, the period is half of what that adds to a round trip, up to latePeriod.
 	// The rounds of a link's two ends add about one period themselves, which so cannot keep itself up.
 	latePeriod = 10 * time.Millisecond
@@ -27,8 +23,6 @@ const (
 	// fullPeriodWeight is that of the calls in progress from which the period is full, and busyPeriodWeight the same for busyPeriod.
 	fullPeriodWeight = 12 * CallWeight
 	busyPeriodWeight = 18 * CallWeight
-	// The period rises to limitPeriod between these weights. Fewer calls are probably those of callers whose rate it would lower.
-	manyCallsWeight, crowdWeight = 24 * CallWeight, 48 * CallWeight
 	// paceMemory is about the time over which the weight is averaged.
 	paceMemory = 10 * time.Millisecond
 )
@@ -57,25 +51,21 @@ func (p *pace) next(now time.Time, weight, streams int) time.Duration {
 	if p.listensTo != nil {
 		return periodOfListening(p.listensTo, p.cores)
 	}
-	part := ramp(float64(now.Sub(p.at)), 0, float64(paceMemory))
+	part := min(max(float64(now.Sub(p.at))/float64(paceMemory), 0), 1)
 	// One burst must not set the pace for long.
-	counted := float64(min(weight, crowdWeight))
+	counted := float64(min(weight, 2*fullPeriodWeight))
 	p.at, p.weight = now, p.weight+part*(counted-p.weight)
 	full := min(time.Duration(streams)*periodPerStream/time.Duration(max(p.cores, 1)), longestPeriod)
 	if p.seats > 1 && p.inUse >= seatedPeriodFrom {
 		full = min(full, busyPeriod)
 	}
 	full = max(full, min(p.delay/2-longestPeriod, latePeriod))
-	period := time.Duration(float64(full) * ramp(p.weight, 0, fullPeriodWeight))
+	period := time.Duration(float64(full) * min(p.weight/fullPeriodWeight, 1))
 	if p.busy {
-		pressed := ramp(p.inUse/float64(max(p.cores, 1)), nearLimit, atLimit) * ramp(p.weight, manyCallsWeight, crowdWeight)
-		period = max(period, time.Duration(float64(busyPeriod)*ramp(p.weight, 0, busyPeriodWeight)+float64(limitPeriod-busyPeriod)*pressed))
+		period = max(period, time.Duration(float64(busyPeriod)*min(p.weight/busyPeriodWeight, 1)))
 	}
 	if period >= shortestPeriod {
 		return period
 	}
 	return 0
 }
-
-// ramp rises from zero to one between from and to.
-func ramp(x, from, to float64) float64 { return min(max((x-from)/(to-from), 0), 1) }

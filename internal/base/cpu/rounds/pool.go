@@ -240,7 +240,7 @@ func (p *Pool) beginLocked(now time.Time) {
 	p.routeLocked()
 	period, tick := p.period, p.period
 	if p.seated > 0 {
-		tick = max(standbyAfter, (mostPeriods+1)*period)
+		tick = max(standbyAfter, mostPeriods*period)
 	}
 	p.mayLook = false
 	p.mu.Unlock()

@@ -202,32 +202,16 @@ func TestATaskThatAlwaysHasMoreStarvesNoOther(t *testing.T) {
 	})
 }
 
-// settle returns the period that a lasting load brings.
-func settle(p *pace, weight, streams int) (period time.Duration) {
-	for range 1000 {
-		period = p.next(p.at.Add(100*time.Microsecond), weight, streams)
-	}
-	return period.Round(time.Microsecond)
-}
-
-func TestANodeNearItsLimitHasLongerRoundsUnlessItsCallersWait(t *testing.T) {
-	for _, c := range []struct {
-		inUse  float64
-		weight int
-		want   time.Duration
-	}{
-		{2.4, 100 * CallWeight, busyPeriod}, {3.4, 100 * CallWeight, (busyPeriod + limitPeriod) / 2}, {4, 100 * CallWeight, limitPeriod},
-		{4, 20 * CallWeight, busyPeriod}, {4, 300 * AwaitedCallWeight, busyPeriod}, {4, CallWeight, 0},
-	} {
-		if period := settle(&pace{cores: 4, seats: 4, busy: true, inUse: c.inUse}, c.weight, 4); period != c.want {
-			t.Errorf("the period for %+v is %v", c, period)
-		}
-	}
-}
-
 func TestOnlyManyCallsOnManyStreamsAreClocked(t *testing.T) {
 	p := pace{cores: 2}
-	after := func(weight, streams int) time.Duration { return settle(&p, weight, streams) }
+	now := time.Unix(0, 0)
+	after := func(weight, streams int) (period time.Duration) {
+		for range 1000 {
+			now = now.Add(100 * time.Microsecond)
+			period = p.next(now, weight, streams)
+		}
+		return period
+	}
 	for _, c := range []struct {
 		weight, streams int
 		want            time.Duration
@@ -245,7 +229,7 @@ func TestOnlyManyCallsOnManyStreamsAreClocked(t *testing.T) {
 	if p.seats, p.inUse = 2, 1.1; after(1000*CallWeight, 1000) != longestPeriod {
 		t.Error("a second seat that is hardly needed has shortened the period")
 	}
-	if p.inUse = seatedPeriodFrom; after(1000*CallWeight, 1000) != busyPeriod || after(1000*CallWeight, 4) != busyPeriod {
+	if p.inUse = 1.7; after(1000*CallWeight, 1000) != busyPeriod || after(1000*CallWeight, 4) != busyPeriod {
 		t.Error("several seats must shorten the longest period, and no other")
 	}
 	for delay, want := range map[time.Duration]time.Duration{3 * longestPeriod: busyPeriod, 10 * longestPeriod: 4 * longestPeriod, time.Hour: latePeriod} {
@@ -255,7 +239,7 @@ func TestOnlyManyCallsOnManyStreamsAreClocked(t *testing.T) {
 	}
 	p.delay = 0
 	after(10000, 1000)
-	if period := p.next(p.at.Add(time.Second), CallWeight, 1000); period != 0 {
+	if period := p.next(now.Add(time.Second), CallWeight, 1000); period != 0 {
 		t.Errorf("after an idle second the period for a lone call is %v", period)
 	}
 }
