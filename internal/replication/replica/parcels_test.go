@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -197,4 +198,25 @@ func TestATailLeavesItsLettersToTheHeadWhileTheirWayIsInDoubt(t *testing.T) {
 	r.lose.Store(new(func(_ cluster.NodeName, message []byte) bool { return message[0] <= outboundKind && message[0] != 0 }))
 	// Nothing ticks, so no letter is repeated. The head's own need no link.
 	r.client.expect(r.client.call(inGuest("1", wire.Op{Code: wire.OpPut, Key: []byte("k"), Value: []byte("v")})), wire.Applied)
+}
+
+func TestOnlyTheTailOpensParcelsInChainsOfAnyLength(t *testing.T) {
+	for _, full := range []int{1, 2, 15} {
+		t.Run(strconv.Itoa(full), func(t *testing.T) {
+			r := newCourierRig(t)
+			members := []cluster.Member{r.head.as(cluster.Full)}
+			for i := 2; i < full; i++ {
+				n := r.start(cluster.NodeName("middle" + strconv.Itoa(i)))
+				n.Relay, members = r.middle.Relay, append(members, n.as(cluster.Full))
+			}
+			if full > 1 {
+				members = append(members, r.tail.as(cluster.Full))
+			}
+			r.open(1, append(members, r.middle.as(cluster.Joiner))...)
+			r.client.expectCount(r.client.call(increment("1")), 1, false)
+			if r.relayedBy("tail") != min(full-1, 1) || r.relayedBy("middle")+r.relayedBy("head") > 0 {
+				t.Errorf("the answers came from %v", r.relayed)
+			}
+		})
+	}
 }
