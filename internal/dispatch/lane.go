@@ -478,9 +478,9 @@ type laneReport struct {
 	dropped bool
 	link    *link
 	// quiet is how long calls have waited with no final answer to any of them.
-	quiet    time.Duration
-	worried  bool
-	inFlight bool
+	quiet              time.Duration
+	worried, misrouted bool
+	inFlight           bool
 	// late says that the link should check for losses, and lateAfter after what time an attempt counts as late.
 	late      bool
 	lateAfter time.Duration
@@ -498,7 +498,7 @@ func (l *lane) tick(now instant, thorough bool) laneReport {
 		l.watched, l.dueAt = false, never
 		return laneReport{dropped: true}
 	}
-	report := laneReport{calls: l.sent.Len() + l.waiting.Len() + l.aside.unsent(), due: l.dueAt, worried: l.misrouted || l.link == nil}
+	report := laneReport{calls: l.sent.Len() + l.waiting.Len() + l.aside.unsent(), due: l.dueAt, worried: l.misrouted || l.link == nil, misrouted: l.misrouted}
 	if now < l.dueAt && !report.worried && !l.owner.watcher.searching.Load() {
 		return report
 	}

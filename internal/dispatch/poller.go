@@ -84,6 +84,9 @@ const (
 	// slowestPeriod. Otherwise an overload would have every client add polls to it, which cost more than its calls.
 	pollsApart    = 8
 	slowestPeriod = 500 * time.Millisecond
+	// A broken connection or a wrong node shows a failover, which slows polls too. For its first failoverLasts they are only so far apart.
+	pollsApartInFailover = 2
+	failoverLasts        = 500 * time.Millisecond
 	// For a request by HTTP the same goes up to this. In a crowd each takes a handshake, which is what makes them slow.
 	slowestFetchPeriod = 8 * time.Second
 
@@ -98,6 +101,7 @@ type worry struct {
 	suspects map[string]bool
 	urgent   bool
 	lasting  bool
+	failover bool
 	// thrift is the least time between polls by HTTP. It is zero unless all the lanes wait to be let in:
 	// in a crowd, each poll would be one more in the line.
 	thrift time.Duration
@@ -131,7 +135,11 @@ func (p *poller) consider(w *worry, now instant) {
 	if w.suspects != nil && rested {
 		p.searchLocked(now)
 	}
-	if p.cluster == "" || p.polls > 0 && now-p.polledAt+tickPeriod/2 < max(period, p.took.period(slowestPeriod)) || !p.hasRoomLocked() {
+	bearable := p.took.period(slowestPeriod)
+	if w.failover {
+		bearable = min(bearable, pollsApartInFailover*p.took.quicker())
+	}
+	if p.cluster == "" || p.polls > 0 && now-p.polledAt+tickPeriod/2 < max(period, bearable) || !p.hasRoomLocked() {
 		return
 	}
 	mayFetch := rested && now-p.fetchedAt >= w.thrift

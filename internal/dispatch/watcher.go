@@ -129,6 +129,7 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 		}
 		if report.worried {
 			trouble.add(report.link, report.quiet)
+			trouble.failover = trouble.failover || report.misrouted && report.quiet < failoverLasts
 		}
 		if report.late {
 			report.link.datagramSession().Check(report.lateAfter)
