@@ -74,7 +74,7 @@ Saves do hold up trades. At 50,000/s the nodes took 138 µs for a trade and its 
 ## Tried, and wrong guesses
 
 - **I took the saves' 24 ms for a timer of TCP,** whose least wait here is 20 ms too.
-- **One port for each client** was cheapest, but one goroutine then ran all its callbacks. A client now has one for each core, up to 16.
+- **One port for each client** was cheapest, but one goroutine then ran all its callbacks. A client now has one for each core, up to 16, [unless its process has many](bugs/ports-took-the-files-of-streams.md).
 - **One port for all clients of a process** would save the load perhaps a sixth, by its profile. Only a benchmark has many clients in a process, and it would flatter the nodes too. Not built.
 - **Connecting before loading,** so that the clients' memory lies close together: 24.2 to 25.0 µs against 24.5 and 25.1.
 - **Huge pages for a loader's heap** took over 10 s to set up, so those loaders missed the start and gave no figure.

@@ -9,7 +9,7 @@
 # It needs 32 cores and about 60 GB of memory. The rate "peak" keeps a fixed number of calls in progress.
 # Settings: NODES (12), REALMS (75 for each node), CLIENTS (32), AGE (1), WARM_UP (4s), FOLDER (/dev/shm), UP_FLAGS,
 # and those of measure.sh, such as CATENA. The nodes get the first cores, and the load the rest of 32.
-# A client opens three files for each node and up to 16 more, so 1,000 clients may need LOADERS=4, which divides all among four processes.
+# A client opens three files for each node and one for datagrams, so 1,000 clients may need LOADERS=4, which divides all among four processes.
 set -euo pipefail
 
 if (($# < 2)); then

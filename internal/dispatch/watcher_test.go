@@ -221,6 +221,22 @@ func TestAQuietLaneAsksForTheMapAsOftenAsTheNodesCanBear(t *testing.T) {
 	}
 }
 
+func TestSlowPollsHardlyDelayAFailover(t *testing.T) {
+	const mapAfter = 30 * time.Millisecond
+	inBubble(t, time.Millisecond, mapAfter, func(b *bubble) {
+		ctx, cancel := context.WithTimeout(context.Background(), failoverLasts)
+		defer cancel()
+		go func() { _, _ = b.call(ctx, "ignore", true) }()
+		time.Sleep(tickPeriod)
+		for _, l := range b.routes.Load().lanes {
+			l.disconnected(l.link, b.now())
+		}
+		if <-ctx.Done(); b.polls.Load() < int64(failoverLasts/(3*mapAfter)) {
+			t.Errorf("the failover had %d polls", b.polls.Load())
+		}
+	})
+}
+
 type finisher func()
 
 func (finisher) Prepare()  {}

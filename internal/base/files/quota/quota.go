@@ -42,5 +42,8 @@ const mostScans = 64
 // Scans is how many checkpoints may be read at once. Each is a database.
 func (f Files) Scans() int { return min(max(int(f)/128, 1), mostScans) }
 
+// Ports is how many ports for datagrams a process's clients may have.
+func (f Files) Ports() int { return int(f) / 32 }
+
 // Questions is how many connections to other processes one request may cause.
 func (f Files) Questions() int { return max(int(f)/16, 1) }

@@ -6,11 +6,13 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/catena/internal/base/cpu/prefetch"
 	"example.com/catena/internal/base/cpu/rounds"
 	"example.com/catena/internal/base/fault"
+	"example.com/catena/internal/base/files/quota"
 	"example.com/catena/internal/base/net/transport"
 )
 
@@ -50,6 +52,7 @@ func (s *Socket) Close() {
 	for _, p := range slices.Concat(slices.Collect(maps.Values(s.ports))...) {
 		p.stop()
 		p.udp.close()
+		openPorts.Add(-1)
 	}
 	s.ports, s.closed = nil, true
 }
@@ -96,17 +99,46 @@ type port struct {
 	stop     func()
 }
 
-// portFor returns nil if the system gives none.
+// portFor returns nil if there is none to be had.
 func (s *Socket) portFor(own netip.Addr) *port {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed || !own.IsValid() {
 		return nil
 	}
-	if ports := s.ports[own]; len(ports) >= transport.PortsPerClient() {
-		s.joined++
-		return ports[s.joined%len(ports)]
+	ports := s.ports[own]
+	if openPorts.Add(1) <= mostPorts(len(ports), quota.OpenFiles()) {
+		if p := s.open(own); p != nil {
+			s.ports[own] = append(ports, p)
+			return p
+		}
 	}
+	if openPorts.Add(-1); len(ports) == 0 {
+		return nil
+	}
+	s.joined++
+	return ports[s.joined%len(ports)]
+}
+
+// fewPorts are more than the cores of most machines.
+const fewPorts = 64
+
+// openPorts counts those of all the process's clients.
+var openPorts atomic.Int64
+
+// mostPorts is how many the process may have with one more for a client that has so many. Calls can do without a port
+// but not without a stream, so ports get few of the files. Many clients use many cores with one port each.
+func mostPorts(has int, files quota.Files) int64 {
+	switch most := files.Ports(); {
+	case has == 0:
+		return int64(most)
+	case has < transport.PortsPerClient():
+		return int64(min(most/2, fewPorts))
+	}
+	return 0
+}
+
+func (s *Socket) open(own netip.Addr) *port {
 	u, err := openUDP(netip.AddrPortFrom(own, 0), clientRoom, false)
 	if err != nil {
 		return nil
@@ -116,7 +148,6 @@ func (s *Socket) portFor(own netip.Addr) *port {
 		u.close()
 		return nil
 	}
-	s.ports[own] = append(s.ports[own], p)
 	return p
 }
 
