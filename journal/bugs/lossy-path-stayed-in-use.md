@@ -1,6 +1,6 @@
 # A busy client never left a path that lost datagrams
 
-Area: datagrams. State: fixed.
+Area: clients. State: fixed.
 
 **Found by** a model tester, with a router that dropped a third of UDP and no TCP. The p99 was 84 ms, and 10 for a client of 0.8.0 beside it.
 

@@ -1,6 +1,6 @@
 # On a busy link a rare loss cost a call 100 ms
 
-Area: datagrams. State: fixed.
+Area: clients. State: fixed.
 
 **Found by** a model tester, with one packet in 1,000 lost. Of 60,000 calls, 18 and 39 took over 80 ms, and none for a client of 0.8.0 beside it.
 

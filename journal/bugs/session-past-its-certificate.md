@@ -1,6 +1,6 @@
 # A session took calls for half a second after its certificate had ended
 
-Area: datagrams. State: fixed.
+Area: security. State: fixed.
 
 **Found by** a model tester, who sent a write by datagram 50 ms after the end, while the session's stream waited for memory. It applied.
 

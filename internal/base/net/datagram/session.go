@@ -63,6 +63,11 @@ type Session struct {
 	wary             *wariness
 	// overtaken counts the parcels that were all that the last report showed as lost, and whose datagrams have not come since.
 	overtaken int
+	// It came at overtakenAt, and wasBehind says that datagrams then lay unread.
+	overtakenAt uint32
+	wasBehind   bool
+	// unraced counts the parcels since the last race.
+	unraced uint16
 
 	// own is the address that the client believes it has.
 	own             address
@@ -112,6 +117,7 @@ func (s *Session) Send(frames []byte) bool {
 	binary.LittleEndian.PutUint32(p.stamp(), now)
 	number, record := p.serial(), s.sealer.seal(room[:0], p.content(s.got, s.flags))
 	s.unchecked, s.flags = true, 0
+	s.raceLocked(number)
 	s.mu.Unlock()
 	if !s.udp.sendTo(record, &s.node) {
 		s.repair(number, s.troubleLocked)
@@ -209,8 +215,9 @@ func (s *Session) takeReport(node receipts, goesOn bool, parcels []byte) error {
 	if s.overtaken = lostAnswers; len(repair) > 1 {
 		s.overtaken = 0
 	}
-	// A datagram that was only late would have the node answer by datagram again.
-	s.unchecked = s.unchecked || goesOn || len(repair) > 1
+	s.overtakenAt, s.wasBehind = millis(), s.overtaken > 0 && s.udp.hasUnread()
+	// A parcel that the node lacks may yet come as a datagram, even before an earlier repair, and be answered so.
+	s.unchecked = s.unchecked || goesOn || node.next.before(s.checked)
 	// After a failure no check may follow, since the node would then ask for nothing.
 	if s.checking = err != nil; lostAnswers > 0 || len(repair) > 1 {
 		s.troubleLocked()
@@ -225,7 +232,7 @@ func (s *Session) takeReport(node receipts, goesOn bool, parcels []byte) error {
 // answeredLocked takes a parcel that has come in a datagram. A report that has only passed its datagrams, as in a late process, has shown no loss.
 func (s *Session) answeredLocked(isNew bool) {
 	less, forgotten := 1, 1
-	if !isNew && s.overtaken > 0 {
+	if !isNew && s.overtaken > 0 && (s.wasBehind || between(s.overtakenAt, millis()) <= headStart) {
 		if s.overtaken--; s.overtaken == 0 {
 			less, forgotten = lossWeight, waryFor
 		}

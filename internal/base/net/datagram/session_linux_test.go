@@ -501,3 +501,44 @@ func TestLaterAnswersShowALossWithNoWait(t *testing.T) {
 		c.expectAllOnce(t)
 	}
 }
+
+func TestAPathOnWhichDatagramsQueueIsLeft(t *testing.T) {
+	for _, delaysCalls := range []bool{true, false} {
+		c, m := behindMiddle(t, plainNode(t))
+		type held struct {
+			until    time.Time
+			datagram []byte
+		}
+		queue := make(chan held, 1<<16)
+		m.set(func(toNode bool, datagram []byte) [][]byte {
+			if toNode != delaysCalls {
+				return [][]byte{datagram}
+			}
+			queue <- held{time.Now().Add(40 * time.Millisecond), datagram}
+			return nil
+		})
+		go func() {
+			for h := range queue {
+				time.Sleep(time.Until(h.until))
+				m.mu.Lock()
+				out, to := m.front, m.client
+				if delaysCalls {
+					out, to = m.back, m.node
+				}
+				m.mu.Unlock()
+				_, _ = out.WriteToUDPAddrPort(h.datagram, to)
+			}
+		}()
+		// So few are under way that the outbox never fills, which would bring a check.
+		await(t, "the path is left", func() bool {
+			if c.next < 16 || c.count(c.next-16) > 0 {
+				c.send(8)
+			}
+			return !c.usable()
+		})
+		m.set(untouched)
+		close(queue)
+		c.awaitAnswers(t, true)
+		c.expectAllOnce(t)
+	}
+}

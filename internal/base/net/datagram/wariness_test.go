@@ -19,7 +19,7 @@ func TestChecksComeSoonOnlyWhileLossesGiveReason(t *testing.T) {
 		own.answeredLocked(true)
 	}
 	expect("after many answers", soundCheckAfter)
-	own.overtaken = 2
+	own.overtaken, own.wasBehind = 2, true
 	own.troubleLocked()
 	own.answeredLocked(false)
 	expect("after a loss on another path", waryCheckAfter)
@@ -43,5 +43,15 @@ func TestAPathThatLosesOneCallInAHundredIsLeft(t *testing.T) {
 		if s.prober.Stop(); s.usable == left {
 			t.Errorf("with a loss in %d calls, usable is %v", every, s.usable)
 		}
+	}
+}
+
+func TestAParcelWhoseRepairIsOnItsWayNeedsAnotherCheck(t *testing.T) {
+	s := &Session{end: end{owner: new(counter)}}
+	s.outbox.begin(0, streamed)
+	s.outbox.end()
+	s.checkLocked()
+	if err := s.takeReport(receipts{}, false, nil); err != nil || !s.unchecked {
+		t.Errorf("no check would follow: %v", err)
 	}
 }
