@@ -30,32 +30,51 @@ A busy node writes to nearly each peer in each round anyway, and nearly each rep
 | New blocks for drafts | 934 tasks lasted over 3 ms in 18 s, and had no core for 92% of that. The kernel had given it to one `fallocate`, which zeroes pages in memory for 4 to 29 ms | Blocks come in brief steps. That took a third off the time in long tasks, and 9 ± 6% off the p99 |
 | A loader | One at a time fell 30 to 110 ms behind and stayed so for up to 2 s, beside calm nodes | The client's shared readers were mended |
 | Clients' checks after any stall | Once answers took 20 ms, the whole crowd checked for losses, and its calls took the streams. Writes to those went from 1.2 to 7.9% of the node's cores, for 300 ms | A sound path is checked later |
-| Garbage collections | Marking takes 75 ms of CPU for 300,000 objects, most of which belong to connections. One collection made about 15,000 calls slow at 74,000/s, mostly through those checks | With later checks the usual one made 800 slow at 70,000/s. They are also half as frequent |
-| The busiest node | Of nine, it used 1.79 cores where the mean was 1.52. It was the tail of busy shards, and so sent the most answers | Its rounds lengthen |
+| Garbage collections | Marking takes 75 ms of CPU for 300,000 objects, most of which belong to connections. One collection made about 15,000 calls slow at 74,000/s, mostly through those checks | With later checks the usual one made 800 slow at 70,000/s. They also have more room |
+| The busiest node | Of nine, it used 1.79 cores where the mean was 1.52. It was the tail of busy shards, and so sent the most answers | Nothing. [Placement](even-machines.md) evens a load only once it has lasted for minutes |
 | The host | For a second, all of one node's work took a third longer. I take that for a neighbour on its cores' other threads | Nothing |
 
 Flushes and the collector of packs did no harm. They yield every 16 KiB, and seldom kept a core for 3 ms.
 
-## What went in
+## The period
 
-**The period follows the load.** A busy node's is 600 µs, and rises to 1.4 ms as its use of its cores goes from 75 to 95%. That needs 24 to 48 calls in progress, and one whose caller waits counts for a sixteenth. So only the nodes that need it pay with latency, and a call seldom passes more than one of those.
+I expected a node near its limit to gain from longer rounds. The commit "Lengthen the rounds of a node that nears its limit" began that. In its last form the period rose from 600 µs to 1.4 ms as a node with many calls went from 75 to 95% of its cores. It beat any long period for all:
 
-| A fixed period, against this rule: Nine, 119,000/s | CPU, ±2 | p50, ±2 | p99, ±7 |
+| A fixed period, against that rule: Nine, 119,000/s | CPU, ±2 | p50, ±2 | p99, ±7 |
 |---|---|---|---|
 | 600 µs | +4 | −12 | −5 |
 | 1 ms | −3 | +17 | +15 |
 | 1.4 ms | −10 | +40 | +28 |
 
-A long period for all would so have cost more than it gains. My first rule rose from 70%, and let the streams ask for 1 ms below 1.4 cores. On Five at 72,000/s a fixed 600 µs beat that by 25 ± 7% of the p99, for 7% more CPU.
+**But it never beat a short one,** also at rates that no longer held:
 
-| The old rule and the new one in turns on Five, thousands of trades that ended each second | By streams | By the load |
+| 600 µs throughout, against that rule | CPU, ±1 | Gets' p50, ±3 | Gets' p99 | Calls over 10 ms |
+|---|---|---|---|---|
+| Five, 80,000/s | +5 | −25 | −25 ± 9 | −93 ± 35 |
+| Nine, 140,000/s | +9 | −21 | −14 ± 10 | −78 ± 26 |
+| Nine, 147,000/s | +5 | −20 | −19 ± 11 | −80 ± 34 |
+
+A round lasts up to three periods when it has the work, so it lengthens by itself, at once, and only as far as it must. Seated loops have their cores anyway. A rise from 90% lost too, and 400 µs gained nothing more for another 7% of CPU.
+
+Turns cannot show how soon a backlog drains, so both builds also ran in turn on Five, in steps of 8 s. The host's noise decided those, but beyond the limit the long period was perhaps the gentler.
+
+| Gets' p99, ms | 76,000/s | 82,000 | 88,000 |
+|---|---|---|---|
+| Rising to 1.4 ms | 7.7, 5.4, 13.6 | 16.4, 8.9, 14.6 | 15, 29, 16 |
+| 600 µs | 6.8, 16.4, 10.1 | 6.2, 13.4, 11.1 | 17, 59, 63 |
+
+**So the rise is out again.** What stays is that a node with several seats and 1.25 cores in use has 600 µs, however many streams it has. It had up to 1 ms below 1.4 cores, and 750 µs above. On Five at 72,000/s, 600 µs beat a rule that mostly gave 1 ms by 25 ± 7% of the p99, for 7% more CPU. A busy node never has less, so it does not matter that datagrams count as few streams.
+
+With the rise and this change together, four other loads on Five kept their rates. A lone call has no clock under any of these rules.
+
+| Thousands of trades that ended each second | Before | After |
 |---|---|---|
 | Two players in one realm | 431 ± 10 | 412 ± 8 |
 | 32 clients at their peak | 335 ± 6 | 344 ± 9 |
 | 1,000 callers who wait | 606 ± 6 | 605 ± 9 |
 | 400 calls in progress | 229 ± 4 | 220 ± 4 |
 
-A lone call has no clock under either rule.
+## Garbage
 
 **A small heap may have a third of the budget in garbage,** where it had a sixth. The bound of 1 GiB stays, and so does the heap's limit. A node of 3 GiB makes 10 to 14 MB/s of it, and now has room for 900 MB where it had 550. The gain in the p99 was not timed.
 
@@ -64,6 +83,8 @@ A lone call has no clock under either rule.
 | Idea | Result, in percent |
 |---|---|
 | Reads are answered, and entries applied, only after the round's writes to peers | p50 −2 ± 2 and −4 ± 4, for a tenth more steps and 1.5 of CPU |
+| Twelve rounds of confirmations under way, for four | Gets' p50 +1 ± 3 |
+| A round may last five periods | p99 −11 ± 7 and +10 ± 9 |
 | No second look at the sockets | CPU −2 to −4, p50 +12 to +14. A longer period trades at the same rate |
 | The spare loop leaves as soon as a seated one moves | p99 +5, −6, +1, +17 and +5, each ±3 to ±11 |
 | The tables' new pages are touched by a thread of the policy `SCHED_IDLE` | Nothing |
@@ -84,4 +105,6 @@ With one of the five nodes made to collect in each turn of 400 ms:
 
 - Go's trace showed the loops waiting for a second thread for a third of each collection, so I blamed that hand-over. The collection was only what set off the clients' checks.
 - Two trials showed a median of 10 ms under every setting. My switch had changed the threads' policy before the node looked at it, and so the node took no seats. Without them this kernel kept three loops on one core while the other idled.
-- I expected a longer period to win at the target's rate, as it had in the prototype. By then the nodes had CPU to spare.
+- I landed the rising period on its CPU, and on a comparison with long periods. The first table on it already had the short one ahead.
+
+[Where a crowd's time goes](where-a-crowds-time-goes.md) has what is left.
