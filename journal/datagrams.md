@@ -28,7 +28,7 @@ Of the 13.8 points for datagrams, about 11 are `sendmmsg` and `recvmmsg`. At ful
 | One ring of sent answers for the whole node | Its writes are in order, and so cheap. But how long an answer can be repaired would depend on the other clients' load. Not built |
 | **Each end keeps what it has sent, and the client checks on the stream** | Chosen. It adds no packet while nothing is late, and the client's lanes need no new state |
 
-At first a check moved the session's answers to the stream until the next datagram, and its calls until the report. So a slow call needed only one check. But most checks come when a node is behind. At full size and 140,000 trades/s, one garbage collection moved a node's whole crowd to TCP for a second: writing clients' streams went from 2 points to 18, and 100,000 calls were slow. Now a check moves nothing, and a session's checks grow further apart while its calls stay late. A node also reads its sockets empty before it reports a call as missing. With one node stopped three times for 150 ms at 88,000 trades/s, writing clients' streams took 2.5 points instead of 4.5, and the trades' p99 was 224 ms instead of 461, in one pair.
+At first a check moved the session's answers to the stream until the next datagram, and its calls until the report. So a slow call needed only one check. But most checks come when a node is behind. At full size and 140,000 trades/s, one garbage collection moved a node's whole crowd to TCP for a second: writing clients' streams went from 2 points to 18, and 100,000 calls were slow. Now a check moves nothing, and [a slow call brings ever fewer](bugs/slow-call-delayed-repairs.md). A node also reads its sockets empty before it reports a call as missing. With one node stopped three times for 150 ms at 88,000 trades/s, writing clients' streams took 2.5 points instead of 4.5, and the trades' p99 was 224 ms instead of 461, in one pair. That was before the rule for the distance between checks was changed.
 
 Records and parcels have separate numbers. With one number, a lost probe would leave a gap that only a check could fill, and an answer could not be sealed a second time.
 

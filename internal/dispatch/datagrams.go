@@ -121,27 +121,43 @@ func (u *usualTime) note(took time.Duration) {
 	u.spread.Store(spread + (max(off, -off)-spread)/4)
 }
 
-// checksAt returns when a call's attempt is late, or never if there is no session. It leaves half of the call's time for a repair.
+// checksAt returns when a call's attempt is late, or never if there is no session.
 func (n *link) checksAt(s *datagram.Session, k *Call, from instant) instant {
 	if s == nil {
 		return never
 	}
-	return from + min(n.usual.checkAfter(s.CheckAfter()), (k.deadline-k.sentAt)/2)
+	return from + lateAfter(k, n.usual.checkAfter(s.CheckAfter()))
 }
 
-// isLate reports whether the link should check for losses, and plans the next look. An attempt that
-// has been checked counts again, since its answer may yet come in a datagram.
-func (l *lane) isLate(now instant) bool {
+// lateAfter leaves half of the call's time for a repair.
+func lateAfter(k *Call, usually time.Duration) time.Duration {
+	return min(usually, (k.deadline-k.sentAt)/2)
+}
+
+// youngestLate returns the age of the youngest attempt that is late, and plans the next look. An attempt
+// that has been checked counts again, since its answer may yet come in a datagram.
+func (l *lane) youngestLate(now instant) (age time.Duration, late bool) {
 	if l.sent.Len() == 0 || now < l.checkAt {
-		return false
+		return 0, false
 	}
+	l.checkAt = never
 	session := l.link.datagramSession()
-	for _, oldest := range l.sent.all() {
-		if l.checkAt = l.link.checksAt(session, oldest, oldest.sentAt); now >= l.checkAt {
-			l.checkAt = l.link.checksAt(session, oldest, now)
-			return true
-		}
-		break
+	if session == nil {
+		return 0, false
 	}
-	return false
+	const mostLooks = 64
+	usually, looks := l.link.usual.checkAfter(session.CheckAfter()), 0
+	for _, k := range l.sent.all() {
+		after := lateAfter(k, usually)
+		if now-k.sentAt < after {
+			l.checkAt = min(l.checkAt, k.sentAt+after)
+		} else {
+			age, late, l.checkAt = now-k.sentAt, true, min(l.checkAt, now+after)
+		}
+		if looks++; looks == mostLooks {
+			// One of the rest may just have become late.
+			return min(age, usually), late
+		}
+	}
+	return age, late
 }

@@ -481,11 +481,11 @@ type laneReport struct {
 	quiet              time.Duration
 	worried, misrouted bool
 	inFlight           bool
-	// late says that the link should check for losses, and lateAfter after what time an attempt counts as late.
-	late      bool
-	lateAfter time.Duration
-	calls     int
-	overdue   []*Call
+	// late says that the link should check for losses, and lateAge is that of the youngest attempt that is late.
+	late    bool
+	lateAge time.Duration
+	calls   int
+	overdue []*Call
 	// due is when the lane next needs a tick.
 	due instant
 }
@@ -505,13 +505,13 @@ func (l *lane) tick(now instant, thorough bool) laneReport {
 	report.link, report.quiet, report.inFlight = l.link, now-l.quietSince, l.sent.Len() > 0
 	report.worried = report.worried || now >= l.worriesAt()
 	l.noteTravel(now)
-	late, inFlight := l.isLate(now), l.sent.Len()
-	if late {
-		report.lateAfter = l.checkAt - now
-	}
+	inFlight := l.sent.Len()
+	report.lateAge, report.late = l.youngestLate(now)
 	report.due = l.sweep(now, thorough || report.calls <= fewToSweep)
 	// Calls that are cancelled, or have little time, may all end before any is late.
-	report.late = late || l.sent.Len() < inFlight
+	if l.sent.Len() < inFlight {
+		report.lateAge, report.late = 0, true
+	}
 	report.overdue, l.shed = l.shed, nil
 	for _, k := range report.overdue {
 		l.takeBack(k)

@@ -132,7 +132,7 @@ func (w *watcher) tick(lanes []*lane) []*lane {
 			trouble.failover = trouble.failover || report.misrouted && report.quiet < failoverLasts
 		}
 		if report.late {
-			report.link.datagramSession().Check(report.lateAfter)
+			report.link.datagramSession().Check(report.lateAge)
 		}
 		if report.link != nil {
 			report.link.dropIfSilent(report.inFlight, now)

@@ -167,6 +167,8 @@ func (s *Served) Control(body []byte) {
 		counts.Checks.Add(1)
 		err = s.takeCheck(receiptsIn(body[1:]), serial(binary.LittleEndian.Uint32(body[1+receiptsSize:])))
 	case len(body) > 0 && body[0] == controlRepair:
+		// The path has lost these calls, and may lose their answers too.
+		s.AnswerOnStream()
 		var fresh int
 		fresh, err = s.takeStreamed(body[1:])
 		counts.Repaired.Add(uint64(fresh))

@@ -24,7 +24,6 @@ const (
 	mostTrouble = 500
 	// longestCheck bounds the time between checks. When a report takes longer the calls take the stream, so that datagrams hide no dead one.
 	longestCheck = 500 * time.Millisecond
-	calmAfter    = 2 * longestCheck
 	// So many answers that show a gap bring a check, as three acknowledgements do in TCP. Fewer may only have passed a datagram.
 	gapSigns = 3
 )
@@ -47,9 +46,6 @@ type Session struct {
 	// The last check was made at checkedAt, before the parcel with the serial checked.
 	checked   serial
 	checkedAt uint32
-	// Check was last called at lateAt, and has made so many checks since it last rested for calmAfter.
-	lateAt uint32
-	checks uint8
 	// wanted says that frames have been turned away since the last probe, and dormant that the next waits for that.
 	wanted, dormant bool
 	// putOff says that the last call of Check has left it to the next.
@@ -125,23 +121,18 @@ func (s *Session) Send(frames []byte) bool {
 	return true
 }
 
-// Check has what was lost in either direction sent again on the stream. Call it again and again while a call is late,
-// with the time after which that counted as late. While calls stay late, the checks grow up to eight times as far apart.
-func (s *Session) Check(after time.Duration) {
+// Check has what was lost in either direction sent again on the stream. Call it again and again while calls are late, with the
+// age of the youngest. It does nothing if a check was made in the last two thirds of that, so a slow call brings ever fewer.
+func (s *Session) Check(age time.Duration) {
 	if s == nil {
 		return
 	}
 	var check []byte
 	s.mu.Lock()
-	now := millis()
-	if between(s.lateAt, now) > calmAfter {
-		s.checks = 0
-	}
-	s.lateAt = now
-	if s.unchecked && !s.checking && !s.closed && (s.checks == 0 || between(s.checkedAt, now) >= min(after<<s.checks, longestCheck)) {
+	if s.unchecked && !s.checking && !s.closed && between(s.checkedAt, millis()) >= min(age*2/3, longestCheck) {
 		// An answer that lies unread shows that this process is late.
 		if s.putOff = !s.putOff && s.udp.hasUnread(); !s.putOff {
-			check, s.checks = s.checkLocked(), min(s.checks+1, 3)
+			check = s.checkLocked()
 		}
 	}
 	s.mu.Unlock()
@@ -264,7 +255,7 @@ func (s *Session) stopLocked(wait time.Duration) {
 func (s *Session) start() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.prober = time.AfterFunc(0, s.probe)
+	s.prober, s.checkedAt = time.AfterFunc(0, s.probe), millis()-uint32(longestCheck.Milliseconds())
 }
 
 func (s *Session) wantLocked() {

@@ -542,3 +542,34 @@ func TestAPathOnWhichDatagramsQueueIsLeft(t *testing.T) {
 		c.expectAllOnce(t)
 	}
 }
+
+func TestARepairedCallIsAnsweredOnTheStream(t *testing.T) {
+	c, m := behindMiddle(t, plainNode(t))
+	c.send(8)
+	c.awaitAnswers(t, false)
+	m.set(func(bool, []byte) [][]byte { return nil })
+	c.send(8)
+	c.checkOnce(t)
+	c.awaitAnswers(t, false)
+}
+
+func TestASlowCallDelaysNoOtherCallsCheck(t *testing.T) {
+	n := plainNode(t)
+	n.take = func(served, []byte) {}
+	c := n.connect(t, n.address)
+	c.awaitProof(t)
+	c.send(8)
+	for range 5 {
+		await(t, "the call has come", func() bool { return c.far.count(c.next-1) == 1 })
+		before := n.hub.Counts.Checks.Load()
+		c.session.Check(time.Hour)
+		c.send(8)
+		await(t, "the report has come", func() bool { return !c.session.Checking() })
+		time.Sleep(10 * time.Millisecond)
+		c.session.Check(10 * time.Millisecond)
+		if !c.session.Checking() && n.hub.Counts.Checks.Load() == before {
+			t.Fatal("a call that no check had followed brought none")
+		}
+		await(t, "the report has come", func() bool { return !c.session.Checking() })
+	}
+}
