@@ -28,7 +28,7 @@ Of the 13.8 points for datagrams, about 11 are `sendmmsg` and `recvmmsg`. At ful
 | One ring of sent answers for the whole node | Its writes are in order, and so cheap. But how long an answer can be repaired would depend on the other clients' load. Not built |
 | **Each end keeps what it has sent, and the client checks on the stream** | Chosen. It adds no packet while nothing is late, and the client's lanes need no new state |
 
-At first a check moved the session's answers to the stream until the next datagram, and its calls until the report. So a slow call needed only one check. But most checks come when a node is behind. At full size and 140,000 trades/s, one garbage collection moved a node's whole crowd to TCP for a second: writing clients' streams went from 2 points to 18, and 100,000 calls were slow. Now a check moves nothing, and [a slow call brings ever fewer](bugs/slow-call-delayed-repairs.md). A node also reads its sockets empty before it reports a call as missing. With one node stopped three times for 150 ms at 88,000 trades/s, writing clients' streams took 2.5 points instead of 4.5, and the trades' p99 was 224 ms instead of 461, in one pair. That was before the rule for the distance between checks was changed.
+At first a check moved the session's answers to the stream until the next datagram, and its calls until the report. So a slow call needed only one check. But most checks come when a node is behind. At full size and 140,000 trades/s, one garbage collection moved a node's whole crowd to TCP for a second: writing clients' streams went from 2 points to 18, and 100,000 calls were slow. Now a check moves nothing, and [a slow call brings ever fewer](bugs/slow-call-delayed-repairs.md). A node also reads its sockets empty before it reports a call as missing. With one node stopped three times for 150 ms at 88,000 trades/s, writing clients' streams took 2.5 points instead of 4.5, and the trades' p99 was 224 ms instead of 461, in one pair. With the final rule for the distance between checks, one run had 3.0 and 196. Model testers broke the first two rules, so the checks are the least settled part.
 
 Records and parcels have separate numbers. With one number, a lost probe would leave a gap that only a check could fill, and an answer could not be sealed a second time.
 
@@ -67,5 +67,17 @@ With the usual `net.core.rmem_max` of 212,992 a socket holds about 400 calls, or
 - I took checks for too rare to matter. A stall of 75 ms had the whole crowd check at once, and the streams' work made the stall longer.
 - A node's own copy of a relayed answer could take in further answers before it left. A client that had the tail's copy then dropped those as a double. I found that by reading, within ten minutes. `TestNoFrameJoinsAnAnswerThatAnotherNodeHasSent` shows it.
 - A call whose datagram was lost, and whose caller had given up, would have been repaired at the link's next check, minutes later. Such a stream now ends instead.
+
+[Racing one parcel in 256](bugs/slow-path-stayed-in-use.md) had no cost that showed: 108 and 93 µs a trade with it, and 100 and 102 without, in turn at 80,000/s.
+
+## What is still slower than TCP
+
+A model tester measured these beside a client of 0.8.0.
+
+| | Datagrams | 0.8.0 |
+|---|---|---|
+| The first loss on a sound path with few calls | 100 ms | 25 to 45 |
+| Finding that a stream is dead while UDP works | 2.7 s | 2.1 |
+| The p99 behind an overfull queue for UDP alone, which the client keeps trying again | 37 to 57 ms | 3 to 5 |
 
 No real network card was tried. On one, a full send buffer and the cost of `sendmmsg` may look different.
