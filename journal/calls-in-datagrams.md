@@ -22,6 +22,8 @@ A write takes a datagram if it fits one, unless the link has slack. No rule abou
 | A hot key, thousands/s | 99, 79 | 101, 97 |
 | Longest wait with a node killed; frozen, ms. No call failed | 30; 275 | 28; 278 |
 
+At the end I ran the client from before datagrams and the new one in turn against new nodes, five times each. A hot key did 96 to 134 thousand/s against 95 to 131, and one client with 20,000 in progress 0.92 to 1.11 million against 0.95 to 1.14. Whichever ran second was mostly the slower. 64 callers in 32 clients did 108 to 125 thousand against 119 to 149.
+
 Before the tail answered, separate runs of one caller's trades were 0 to 25% slower with datagrams, in five pairs. A trace showed no cause, and gets in short turns show no difference.
 
 ## When to check
@@ -41,12 +43,12 @@ The client's polls for the map had the same fault. They began after 50 ms, thoug
 
 | p99 in ms at 1% loss each way, in a client's first seconds; no call failed | Stream | Datagrams |
 |---|---|---|
-| 100 clients with 10 calls/s each | 28 | 22 |
-| 30 with 33 | 23 | 8.3 |
-| 4 with 200 | 4.1 | **7.4** |
-| 1 with 2,000 | 0.9 | **1.5** |
+| 100 clients with 10 calls/s each | 28; 30 | 22; 23 |
+| 30 with 33 | 23; 25 | 8.3; 10 |
+| 4 with 200 | 4.1; 3.6 | **7.4;** 3.7 |
+| 1 with 2,000 | 0.9; 15 | **1.5;** 5.3 |
 
-The last two rows are still worse, since ticks are 5 ms apart. Such a path is left after about three losses, for a time that doubles. These runs came before a gap among the answers started a check.
+The first figure is with those rules, and the second with the session's [later ones](datagrams.md), by which a gap among the answers starts a check too. A busy path is left after about three losses, for a time that doubles. A client that has seen no loss for 500 answers pays 100 ms for the next on a sparse link, where TCP takes 25 to 45.
 
 ## The cost of the load
 
@@ -73,6 +75,7 @@ Saves do hold up trades. At 50,000/s the nodes took 138 µs for a trade and its 
 
 ## Tried, and wrong guesses
 
+- **Left as they are,** after a model's review: repaired calls count in the usual time, which TCP avoids, but a path with many is soon left. And a silent stream is kept for as long as its client's port has anything unread.
 - **I took the saves' 24 ms for a timer of TCP,** whose least wait here is 20 ms too.
 - **One port for each client** was cheapest, but one goroutine then ran all its callbacks. A client now has one for each core, up to 16, [unless its process has many](bugs/ports-took-the-files-of-streams.md).
 - **One port for all clients of a process** would save the load perhaps a sixth, by its profile. Only a benchmark has many clients in a process, and it would flatter the nodes too. Not built.
