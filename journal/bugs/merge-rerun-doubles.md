@@ -1,6 +1,6 @@
 # A second run of an interrupted merge doubled an item
 
-Area: backups and archives. State: partly fixed.
+Area: backups and archives. State: fixed with a limit.
 
 **Found by** a model tester of [the rule for imports](../import-claims.md#the-rule). All three finds were regressions of that rule.
 
