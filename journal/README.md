@@ -64,6 +64,8 @@ Each bug has a short file, and [their index](bugs/README.md) lists them by area 
 | [wide-clusters](wide-clusters.md) | Many nodes, many clients and TLS: the order of a round, and its period |
 | [crowds](crowds.md) | Why a storm of connections fed itself, and what a call costs with 1,000 clients |
 | [lone-calls](lone-calls.md) | What a lone call costs a node and the load, and 5,000 clients |
+| [speed-after-0.8.0](speed-after-0.8.0.md) | The crowd's score with datagrams, its other costs, what testers found, and what is open |
+| [where-a-crowds-time-goes](where-a-crowds-time-goes.md) | The table of a crowd on one machine, before and after datagrams |
 | [datagrams](datagrams.md) | Small calls in sealed datagrams: the session, and the node |
 | [calls-in-datagrams](calls-in-datagrams.md) | The same in the client: when it checks for a loss, and what the load costs |
 | [the-tail-sends](the-tail-sends.md) | Answers and votes that leave from the tail |

@@ -44,7 +44,7 @@ No score was taken, and the cost of these fixes for a trade has not been measure
 
 ## Leads that nobody has followed
 
-- After `catena discard` has ended a node's own alarm, the status may name that node for a shard's kept rows. A repeat of the command would then erase them.
+- After `catena discard` has ended a node's own alarm, the status may name that node for a shard's kept rows. A repeat of the command would then erase them. [That was real, and is fixed](bugs/repeated-discard-erases-rows.md).
 - The simulator's seed 880006621 once left a joiner that never caught up. Later builds draw another run.
 - A head of 0.8.0 may give an undated call's trace a deadline during an upgrade.
 - If the feed is turned on before the first commit with guests, `half-applied` exits with 9 for an earlier time, although nothing was dropped.

@@ -8,18 +8,18 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 | Area | Open | Fixed with a limit | Not changed | Fixed |
 |---|---|---|---|---|
-| [Backups and archives](#backups-and-archives) | 2 | 4 | 1 | 86 |
-| [Clients](#clients) | 0 | 0 | 1 | 59 |
-| [Commands and monitoring](#commands-and-monitoring) | 1 | 2 | 0 | 34 |
+| [Backups and archives](#backups-and-archives) | 0 | 6 | 1 | 87 |
+| [Clients](#clients) | 0 | 2 | 1 | 68 |
+| [Commands and monitoring](#commands-and-monitoring) | 0 | 3 | 0 | 34 |
 | [Disk space](#disk-space) | 3 | 7 | 0 | 24 |
 | [Failover and repair](#failover-and-repair) | 2 | 2 | 0 | 46 |
 | [Memory and overload](#memory-and-overload) | 3 | 8 | 0 | 29 |
 | [Reads and expiry](#reads-and-expiry) | 1 | 0 | 0 | 14 |
-| [Recovery](#recovery) | 1 | 9 | 0 | 70 |
+| [Recovery](#recovery) | 0 | 10 | 0 | 71 |
 | [Request IDs](#request-ids) | 3 | 1 | 0 | 55 |
-| [Resharding](#resharding) | 1 | 1 | 0 | 10 |
-| [Security](#security) | 1 | 2 | 0 | 12 |
-| [Several partitions](#several-partitions) | 1 | 0 | 1 | 20 |
+| [Resharding](#resharding) | 0 | 1 | 0 | 11 |
+| [Security](#security) | 1 | 2 | 0 | 13 |
+| [Several partitions](#several-partitions) | 1 | 0 | 1 | 22 |
 | [Storage](#storage) | 1 | 1 | 0 | 19 |
 | [Tests](#tests) | 0 | 0 | 1 | 26 |
 | [The change feed](#the-change-feed) | 0 | 0 | 0 | 21 |
@@ -28,15 +28,12 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 ## Backups and archives
 
-**Open**
-
-- [More ways in which an import doubles, or is refused](import-still-doubles.md)
-- [A newer export beside an older one doubles an item](newer-export-doubles-item.md)
-
 **Fixed with a limit**
 
 - [An archive stood still after the clocks were ahead](archive-stalls-after-clocks-ahead.md)
 - [A freeze or a cession was reported while only the shards' logs had it](freeze-reported-before-it-is-stored.md)
+- [More ways in which an import doubles, or is refused](import-still-doubles.md)
+- [A second run of an interrupted merge doubled an item](merge-rerun-doubles.md)
 - [`promote` opened a second writable cluster](promote-leaves-two-clusters.md)
 - [The old cluster sold again when it booted after a promotion](restarted-cluster-sells-after-promotion.md)
 
@@ -88,6 +85,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A late lock closed a partition after `reopen`](lock-lands-after-reopen.md)
 - [A damaged entry spoiled the full backup after it](lost-entry-spoils-next-backup.md)
 - [A shard that `accept-loss` had emptied ended the archiver](lost-shard-ends-archiver.md)
+- [A newer export beside an older one doubles an item](newer-export-doubles-item.md)
 - [A cluster obeyed a command that was older than its level](old-command-is-obeyed.md)
 - [A backup that was taken over dropped its successor's cut](ousted-backup-drops-cut.md)
 - [A backup that was taken over deleted its successor's pieces](overtaken-backup-erases-finished-one.md)
@@ -135,6 +133,11 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 ## Clients
 
+**Fixed with a limit**
+
+- [A process that was short of CPU stopped reading its answers, and stayed so](shared-readers-starved.md)
+- [Slow polls for the map delayed a failover](slow-polls-delayed-a-failover.md)
+
 **Not changed**
 
 - [A pickled `Txn` that waits longer than its keep is too old](python-queued-txn-too-old.md)
@@ -143,8 +146,10 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 - [Python's `AsyncClient` reported ten payments and made one](async-commit-drops-orders.md)
 - [The Go client kept a dead connection behind a blocked write](blocked-writer-keeps-connection.md)
+- [A lost answer could go unchecked](check-before-its-repair.md)
 - [The clients' scans showed a sword twice or never](client-scan-shows-half-a-trade.md)
 - [Clients refused sound certificates, names and proxies](clients-refuse-sound-certificates.md)
+- [Calls that ended early never showed that UDP was blocked](early-end-hid-a-blocked-path.md)
 - [The escrow example stranded a trade, and could destroy gold](escrow-strands.md)
 - [The guide's consumers stopped for good at a long name or a restore](examples-stop-at-the-limits.md)
 - [Behind a proxy, a fast clock's update called a paid order invalid](fast-clock-calls-paid-order-invalid.md)
@@ -158,11 +163,13 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [An invalid argument in `UpdateWithID` cancelled the ID in Go](invalid-argument-cancels-id.md)
 - [In TypeScript an ID never ended once its function had thrown](kept-id-cancelled-for-good.md)
 - [Deadlines were late behind a slow call](late-deadlines-behind-slow-call.md)
+- [A busy client never left a path that lost datagrams](lossy-path-stayed-in-use.md)
 - [One hung node stopped every client of a name for all nodes](name-of-many-nodes.md)
 - [`AsNewCall` had no effect after `CommitAsync`](new-call-too-old.md)
 - [The Node.js stream example hung on a silent node](node-stream-example.md)
 - [Python and C# took a short page for the whole range at a node of 0.7.0](old-node-cuts-page-short.md)
 - [The guide's `noteOwners` could not go on from what 0.8.0's had written](owners-of-old-consumer.md)
+- [A process with many Go clients ran out of open files](ports-took-the-files-of-streams.md)
 - [Behind a proxy, Python and C# stayed with a silent node](proxy-hides-silent-node.md)
 - [Python's gRPC connection did not check the server's role](python-checks-no-role.md)
 - [The copies of a Python template were paid once](python-copies-pay-once.md)
@@ -171,8 +178,10 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A `Txn` that release 0.8.0 had pickled did not load](python-old-pickle-does-not-load.md)
 - [After a fork, Python did not see its node's connection end](python-pool-hides-closed-connection.md)
 - [Another program could use up a Python client's files](python-port-uses-up-files.md)
+- [On a busy link a rare loss cost a call 100 ms](rare-loss-waited-for-a-check.md)
 - [A busy record still stopped `Repair`, if the deadline fell within a commit](repair-stops-at-late-run.md)
 - [One wide or busy record stopped an index's `Repair` for all others](repair-stops-at-one-record.md)
+- [A repaired call was answered by the path that had lost it](repaired-call-lost-twice.md)
 - [With a fast clock, an update that gave up took its whole timeout](resolve-ignores-its-offer.md)
 - [A call ran after its resolve had said that it never would](resolved-call-runs.md)
 - [A run's scan of large moved values was invalid](run-scan-after-moves.md)
@@ -183,10 +192,13 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A silent connection was kept for 10 s after a large write](silent-after-large-write.md)
 - [One patient call kept all others at a dead node](silent-node-keeps-calls.md)
 - [A silent seed delayed a new client's map by 8 s](silent-seed-delays-the-first-map.md)
+- [One slow call delayed the repair of a client's other calls](slow-call-delayed-repairs.md)
 - [Python and C# cut a connection that was busy with a large call](slow-link-counts-as-silence.md)
+- [A client stayed on UDP that a router queued](slow-path-stayed-in-use.md)
 - [A paid order was `INVALID` when its repeat had no time left](spent-timeout-ends-doubt.md)
 - [An ID that was stored as text came back as another ID](stored-id-pays-twice.md)
 - [A wide record that 0.8.0 had indexed could not be deleted or shrunk](stored-wide-record-stays.md)
+- [A tail sent datagrams to an address that had not proved itself](tail-sends-to-a-stranger.md)
 - [A Go `Txn` kept the wrong beginning](txn-keeps-wrong-beginning.md)
 - [A Python `Txn` got two IDs, between threads or processes](txn-takes-two-ids.md)
 - [A quiet TypeScript consumer yielded nothing after a GOAWAY](typescript-feed-silent-after-goaway.md)
@@ -203,14 +215,11 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 ## Commands and monitoring
 
-**Open**
-
-- [`catena wait` trusts links that nothing uses](wait-trusts-unused-links.md)
-
 **Fixed with a limit**
 
 - [On Kubernetes, an update or a drain stopped a pod that could not be spared](kubernetes-stops-two-pods.md)
 - [`catena wait` passed a member whose disk had hung](wait-passes-member-with-hung-disk.md)
+- [`catena wait` trusts links that nothing uses](wait-trusts-unused-links.md)
 
 **Fixed**
 
@@ -431,10 +440,6 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 ## Recovery
 
-**Open**
-
-- [A kept history yields to nodes that return](kept-history-yields.md)
-
 **Fixed with a limit**
 
 - [A rebuild mixed two histories after all folders were rolled back](all-folders-rolled-back.md)
@@ -443,6 +448,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A shard erased the only copy of its writes to a range that had moved](forfeited-rows-are-erased.md)
 - [`accept-loss` thawed a frozen shard](freeze-lost.md)
 - [A shard opened on old disks although a damaged log had later commits](hole-hides-commits.md)
+- [A kept history yields to nodes that return](kept-history-yields.md)
 - [A shard that lost its disks came back with the feed off](lost-shard-forgets-the-feed.md)
 - [A removed node was counted in a rebuild](removed-node-counts.md)
 - [A spill forgot what was committed](spill-hides-commits.md)
@@ -500,6 +506,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A rebuild did not know of a removal that had just returned](removal-not-stored-yet.md)
 - [A removed node took its name back from a new one](removed-node-takes-name.md)
 - [A node that was off at a rebuild, and was then removed, came back](removed-unseen-node-returns.md)
+- [A repeated `discard` erased a shard's kept rows](repeated-discard-erases-rows.md)
 - [An empty copy of a forgotten shard was left over](report-before-its-shard.md)
 - [A waiting shard accepted its loss at a restart](restart-forgets-proof.md)
 - [Restarts of a chain left the order of versions to chance](restarts-disorder-versions.md)
@@ -592,10 +599,6 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 ## Resharding
 
-**Open**
-
-- [Kept rows block `open-lost-ranges`, even if there are none](kept-rows-block-lost-ranges.md)
-
 **Fixed with a limit**
 
 - [A reshard whose copy did not fit never ended](reshard-copies-for-ever.md)
@@ -605,6 +608,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [A busy shard on slow disks ignored moves and surveys](busy-shard-ignores-moves.md)
 - [A source that went down amid a copy blocked all other moves](down-source-blocks-other-moves.md)
 - [A freeze reported success while added shards took writes](freeze-misses-added-shards.md)
+- [Kept rows block `open-lost-ranges`, even if there are none](kept-rows-block-lost-ranges.md)
 - [A mistyped reshard left the nodes over their memory for good](mistyped-reshard-passes-memory.md)
 - [A move that ended without the service stopped trades between partitions](move-without-service-stops-trades.md)
 - [`reshard` blamed the level when the service was lost](reshard-blames-the-level.md)
@@ -638,6 +642,7 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 - [One client could take every place for clients](one-client-takes-every-place.md)
 - [An outcome told what a commit had found in other partitions](outcome-beyond-a-certificate.md)
 - [A certificate for `game-a` reached `game-ab/1`](prefix-grants-other-game.md)
+- [A session took calls for half a second after its certificate had ended](session-past-its-certificate.md)
 
 ## Several partitions
 
@@ -653,6 +658,8 @@ Each bug has a file, with its area and its state below the title. `scripts/index
 
 - [Two chains with no link between them could not trade](chains-without-a-link.md)
 - [A check was trusted in a cluster whose guests it had not read](check-is-trusted-elsewhere.md)
+- [A Commit that overtook another was dropped, and an auction house stood still](commits-out-of-order.md)
+- [A tail that was cut off from another chain lost every letter](cut-tail-keeps-letters.md)
 - [A dead link between two chains stopped their trades](dead-link-between-heads.md)
 - [A guest that was down made a key of a sound shard unwritable](down-guest-blocks-sound-keys.md)
 - [A guest that was down stopped a Go client's other calls to the home](down-guest-fills-client.md)

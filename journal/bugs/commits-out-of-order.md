@@ -1,6 +1,6 @@
 # A Commit that overtook another was dropped, and an auction house stood still
 
-Area: commits over several partitions. State: fixed.
+Area: several partitions. State: fixed.
 
 **Found by** a developer, who timed an auction house after [the tail began to send letters](../the-tail-sends.md).
 

@@ -1,6 +1,6 @@
 # A tail that was cut off from another chain lost every letter
 
-Area: commits over several partitions. State: fixed.
+Area: several partitions. State: fixed.
 
 **Found by** a model tester, who cut all but the head of one chain from the nodes of another.
 

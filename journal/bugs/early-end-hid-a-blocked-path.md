@@ -1,6 +1,8 @@
 # Calls that ended early never showed that UDP was blocked
 
-Area: the Go client. State: fixed. It was in no release.
+Area: clients. State: fixed.
+
+It was in no release.
 
 **Found by** the model tester of datagrams.
 

@@ -1,6 +1,8 @@
 # More ways in which an import doubles, or is refused
 
-Area: backups and archives. State: fixed, but for a retry that leaves no key and no ID. The two refusals stay.
+Area: backups and archives. State: fixed with a limit.
+
+A retry that leaves no key and no ID is still missed, and the two refusals stay.
 
 **Found by** a model tester of the import's claims.
 

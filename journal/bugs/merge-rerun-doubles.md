@@ -15,8 +15,6 @@ Area: backups and archives. State: fixed with a limit.
 - They dated an export by the edge of its expiring IDs. That is no clock: it stands still in a quiet shard, whose copies stayed refused. So the rule went.
 - A merge noted its end in the partition `-`, and so needed that shard. It now uses its own first partition.
 - A second run that met a sold item advised `--merge`, and a third then doubled it. It now says that the import has finished.
-- **Open:** a second run still brings an item back if the file had been merged once before, or if its commit met a key that was there already.
-
-No tester has seen these last changes.
+- **Open:** a second run still brings an item back if the first had no `--merge`, if the file had been merged once before, or if its commit met a key that was there already.
 
 **Tests.** `TestASecondRunOfAnInterruptedMergeBringsNothingBack`, `TestAnOldLossBarsNoCopy`, and the marked half of `TestAnImportDoesNotRefillALostPartition`. The other open cases have none.

@@ -1,6 +1,8 @@
 # A process with many Go clients ran out of open files
 
-Area: the Go client. State: fixed. It was in no release.
+Area: clients. State: fixed.
+
+It was in no release.
 
 **Found by** a model tester of the paths that calls take.
 

@@ -1,6 +1,6 @@
 # A process that was short of CPU stopped reading its answers, and stayed so
 
-Area: the Go client. State: fixed in part.
+Area: clients. State: fixed with a limit.
 
 **Found by** a model developer, in a benchmark.
 

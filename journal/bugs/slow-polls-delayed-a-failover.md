@@ -1,6 +1,6 @@
 # Slow polls for the map delayed a failover
 
-Area: the Go client. State: fixed in part.
+Area: clients. State: fixed with a limit.
 
 **Found by** a model developer, who killed a node under a crowd. The code before datagrams had it too.
 

@@ -1,6 +1,6 @@
 # A tail sent datagrams to an address that had not proved itself
 
-Area: clients and their connections. State: fixed.
+Area: clients. State: fixed.
 
 **Found by** a model tester, with network namespaces.
 
